@@ -77,7 +77,12 @@ def main() -> None:
     with Deployment(base_port) as deployment:
         database = deployment.start_database(deployment.allocate_port())
         (deployment.directory / "work").mkdir()
-        environment = os.environ | {"PGHOST": "127.0.0.1", "PGPORT": str(database.port), "PGUSER": "nauset", "PGDATABASE": "postgres"}
+        environment = os.environ | {
+            "PGHOST": "127.0.0.1",
+            "PGPORT": str(database.port),
+            "PGUSER": "nauset",
+            "PGDATABASE": "postgres",
+        }
         environment |= {"BASE_PORT": str(base_port), "TMPDIR": str(deployment.directory / "work"), "NAUSET_LOG_LEVEL": "DEBUG"}
         environment["PATH"] = f"{REPOSITORY_ROOT}:{environment['PATH']}"
         run_commands(deployment, environment)

@@ -95,7 +95,10 @@ def generate_batch_sizes(rate: int, duration_seconds: int) -> Iterator[int]:
 
 def measure_consumer(deployment: ReaderDeployment, consumer: Consumer, rate: int, duration_seconds: int) -> dict:
     consumer.wait_for_payments(deployment.payment_count)
-    result = {"replayed_count": consumer.payment_count, "replay_rate": round(consumer.payment_count / (consumer.last_time - consumer.first_time))}
+    result = {
+        "replayed_count": consumer.payment_count,
+        "replay_rate": round(consumer.payment_count / (consumer.last_time - consumer.first_time)),
+    }
     if duration_seconds:
         consumer.lags_millis.clear()
         start_time = time.time()

@@ -22,6 +22,10 @@ def count_payments(records: list[dict]) -> int:
     return sum("position" in record and record.get("kind", "instruction") == "instruction" for record in list(records))
 
 
+def wait_for_watermark(records: list[dict], min_millis: int) -> None:
+    wait_until(f"a watermark reaches min_millis={min_millis}", lambda: records[-1].get("watermark", 0) >= min_millis)
+
+
 def check_records(stream: str, records: list[dict], expected_entries: list[dict]) -> None:
     entries = [record for record in records if "watermark" not in record]
     if entries != expected_entries:
@@ -87,11 +91,12 @@ class Check:
         self.wait_for_payments("the aborted entries are written again", self.committed_records)
 
     def kill_worker_under_load(self) -> None:
+        records, start_count = self.committed_records["inbox"], self.deployment.payment_count
+
         def generate_batch_sizes() -> Iterator[int]:
             for index in range(100):
                 if index == 80:
-                    start_count = 2 * BATCH_SIZE
-                    wait_until("the load reaches Kafka", lambda: count_payments(self.committed_records["inbox"]) > start_count)
+                    wait_until("the load reaches Kafka", lambda: count_payments(records) > start_count)
                     self.restart_worker()
                 time.sleep(0.05)
                 yield 50
@@ -106,7 +111,9 @@ class Check:
         self.kafka.configure_connector("late-key", "inbox", {"nauset.keyring": keyring_directory})
         wait_until(
             "the task fails with the cause",
-            lambda: any("ordinal=0 has status=key_unavailable" in task.get("trace", "") for task in self.kafka.list_tasks("late-key")),
+            lambda: any(
+                "ordinal=0 has status=key_unavailable" in task.get("trace", "") for task in self.kafka.list_tasks("late-key")
+            ),
         )
         for file in self.deployment.keyring_directory.glob("*.key"):
             (keyring_directory / file.name).hardlink_to(file)
@@ -120,10 +127,7 @@ class Check:
             raise SystemExit("the inbox differs from the submitted payments")
         for topic, records in self.committed_records.items():
             # A repeated entry would precede this watermark.
-            wait_until(
-                f"topic={topic} has a watermark after the last payment",
-                lambda records=records: records[-1].get("watermark", 0) > inbox[-1]["timestamp"],  # type: ignore[misc]
-            )
+            wait_for_watermark(records, inbox[-1]["timestamp"] + 1)
             if topic == "entries":
                 check_records("entries", list(records), list(self.deployment.read_entries()))
             else:

@@ -49,5 +49,14 @@ class ReaderDeployment(Deployment):
             raise RuntimeError(f"nauset submit has exit_code={process.returncode}")
 
     def read_inbox(self) -> list[dict]:
-        options = ["--config", self.reader_config, "--keyring", self.keyring_directory, "--from", 0, "--count", self.payment_count]
+        options = [
+            "--config",
+            self.reader_config,
+            "--keyring",
+            self.keyring_directory,
+            "--from",
+            0,
+            "--count",
+            self.payment_count,
+        ]
         return list(map(json.loads, run_nauset("inbox", "tail", *options).splitlines()))

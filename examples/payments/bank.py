@@ -50,9 +50,13 @@ class Bank:
             )
 
     def submit_orders(self) -> None:
-        for reference, payload in self.database.execute("SELECT reference, payload FROM orders WHERE outcome = 'pending'").fetchall():
+        for reference, payload in self.database.execute(
+            "SELECT reference, payload FROM orders WHERE outcome = 'pending'"
+        ).fetchall():
             message = json.loads(payload)
-            outcome = self.gateway.submit_message(f"payment:{reference}", payload, rulebook.list_parties(message), message["answer_by"])
+            outcome = self.gateway.submit_message(
+                f"payment:{reference}", payload, rulebook.list_parties(message), message["answer_by"]
+            )
             with self.database:
                 self.database.execute(
                     "UPDATE orders SET outcome = ?, position = ? WHERE reference = ?",
@@ -65,7 +69,9 @@ class Bank:
         for position, payer, account, answer_by in self.database.execute(query, (self.member_index,)).fetchall():
             kind = "accepted" if account == self.customer else "rejected"
             message = {"kind": kind, "payer": payer, "payee": self.member_index, "payment_position": position}
-            self.gateway.submit_message(f"answer:{position}", json.dumps(message).encode(), rulebook.list_parties(message), answer_by)
+            self.gateway.submit_message(
+                f"answer:{position}", json.dumps(message).encode(), rulebook.list_parties(message), answer_by
+            )
 
     def process_inbox(self) -> None:
         """A real bank would never return. The local clock only chooses where this example stops; it decides no payment."""

@@ -1,7 +1,7 @@
 """The scheme's rules, as SQL for SQLite and PostgreSQL.
 
-Every message names the payer, the payee and the settlement agent as its recipients. All three therefore read the same messages about a
-payment, in the same order and with the same block times, and these rules give each of them the same status.
+Every message names the payer, the payee and the settlement agent as its recipients. All three therefore read the same
+messages about a payment, in the same order and with the same block times, and these rules give each of them the same status.
 """
 
 import base64
@@ -63,7 +63,11 @@ def parse_message(entry: dict) -> dict | None:
         sender_field = MESSAGE_FIELDS[message["kind"]][0]
     except (ValueError, KeyError, TypeError, RecursionError):
         return None
-    if is_valid_message(message) and message[sender_field] == entry["sender"] and list_parties(message) == set(entry["recipients"]):
+    if (
+        is_valid_message(message)
+        and message[sender_field] == entry["sender"]
+        and list_parties(message) == set(entry["recipients"])
+    ):
         return message
     return None
 

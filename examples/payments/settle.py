@@ -29,12 +29,21 @@ CLOSE_CYCLE = """
 
 
 def run_transaction(statements: Iterable[tuple[str, dict]]) -> str:
-    """Each parameter is an integer or matches rulebook.NAME_PATTERN, and psql quotes it. The lock serializes concurrent agents."""
+    """Each parameter is an integer or matches rulebook.NAME_PATTERN, and psql quotes it. The lock orders concurrent agents."""
     lines = ["SET client_min_messages = warning;", "DO $$BEGIN PERFORM pg_advisory_xact_lock(0); END$$;"]
     for statement, parameters in statements:
         lines += [f"\\set {name} {value}" for name, value in parameters.items()]
         lines.append(re.sub(r":(\w+)", r":'\1'", statement) + ";")
-    command = ["psql", "--no-psqlrc", "--quiet", "--tuples-only", "--no-align", "--single-transaction", "--set=ON_ERROR_STOP=1", "--file=-"]
+    command = [
+        "psql",
+        "--no-psqlrc",
+        "--quiet",
+        "--tuples-only",
+        "--no-align",
+        "--single-transaction",
+        "--set=ON_ERROR_STOP=1",
+        "--file=-",
+    ]
     return subprocess.run(command, input="\n".join(lines), stdout=subprocess.PIPE, text=True, check=True).stdout
 
 

@@ -43,6 +43,8 @@ was lost, and reporting it as cancelled could hide a payment under another numbe
 
 ## SQLite checkpoints
 
+*Replaced by [a checkpoint thread](gateway-journal-rate.md).*
+
 Random keys dirty one index page each, and the committing thread copies them to the database. These are the times from a request to its commit
 in a loop over the journal alone, with a million keys, 5 s each on a busy machine.
 

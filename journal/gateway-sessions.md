@@ -70,3 +70,7 @@ at seeds 2, 1 and 27. It does not cover SQL, the migration, entries without a se
 Those two seeds had two stopped validators of seven, and two more that ignored the gateway. That exceeds f, and only a quorum can show where pruned
 receipts end, so durable gateways get no such links in addition to the fault budget. The checker was also wrong once: it allowed the
 documented exit for a database error at the start only in a process's first step, although a process can first wait for the cluster's protocol version.
+
+**Later: hostile links.** With them on half of the gateway keys, 7 of 383 seeds stalled. The five that were read stalled in the replay at ordinal 0, and the one that was traced had the
+same cause: pruned receipts, two stopped validators of seven, and two that ignored the gateway. Skipping receipts after f + 1 answers would end the stall, but would turn a
+slow archive into a week of refused keys. So a gateway key now gets hostile links or pruned receipts, and liars within the budget cover both together.

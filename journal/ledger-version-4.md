@@ -71,3 +71,10 @@ replays would never be ordered.
 A search for the kinds that code treats as having a sequence number found a wrong answer in the Java client. Its lookups
 excluded only registrations, so a lying validator could answer a lookup of number 0 with an `open_session` receipt
 (`SequenceLookupTest`).
+
+## The archive after a downgrade
+
+Block files keep version 2, so release 0.3.0 with a new data directory would mount an archive with blocks of version 4. By its code, it takes those for damage, and
+`import-archive` and a repair rewrite their file without them. A version in the block file's header cannot protect the file in which the activation lies. So the archive's marker gets
+version 4 before the first such file is published, and 0.3.0 checks the marker before every write. The first attempt overwrote the marker in place, like a segment's header.
+`ArchiveMountTest` showed that this creates a marker in the mount point of a volume that was just detached. It is now replaced by a rename.

@@ -40,5 +40,10 @@ receipts that no validator lists, which only validators before 0.3.0 needed.
 **Not converted.** `GatewayClaim` renews a lease across epochs and has no result at which it ends. It shares only `ErrorTally`, which
 now detects refusals and nothing else. The TypeScript client reads from one validator, and already reports silence as a timeout.
 
+**Converted later.** `GatewayClaim`, `SessionIdPoll` and `RetainedOrdinalSearch` now use the query as their scheduler, with a rule that never
+completes. They lost their own timers, retry delays and widening, and keep their conclusions, which differ: a lease, each ID with f + 1 reports, and the
+(f + 1)th lowest of a quorum's bisections. The query needed two additions: it starts with as many validators as its rule needs replies, and a claim can bring
+a poll forward. The code is about as long as before; the gain is one rule for timeouts and pauses.
+
 **Tests.** `QuorumQueryTest`, and `PositionSearchTest` in simulated time, whose three cases for the two bugs fail without the changes to the selector and the reconnection.
 The tests that expected `PRUNED` beside a faulty validator keep their scenarios and time limits, and expect the new error.

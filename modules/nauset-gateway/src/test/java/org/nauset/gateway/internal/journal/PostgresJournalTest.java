@@ -104,6 +104,17 @@ class PostgresJournalTest {
         assertThat(SampleRows.findOutcomes(taken, outcomes)).containsExactlyInAnyOrderElementsOf(outcomes);
     }
 
+    /** After a change of its collation, an index misses keys. */
+    @Test
+    void noIndexHasACollation() throws Exception {
+        // The insert fails unless there are indexes, and none of their columns has a collation.
+        databases.executeSql("a", """
+                CREATE TABLE probe (collation_id OID NOT NULL CHECK (collation_id = 0));
+                INSERT INTO probe SELECT max(collation_id) FROM pg_index, unnest(indcollation::oid[]) AS collation_id
+                  WHERE indrelid::regclass::text LIKE 'nauset%'
+                """);
+    }
+
     @Test
     void urlSelectsAmongSeveralJournalsOfTheKey() throws Exception {
         databases.executeSql("a", "CREATE SCHEMA other; CREATE SCHEMA third");

@@ -68,6 +68,11 @@ public final class Credentials {
         return secret;
     }
 
+    /** False if {@link #deriveRequestSecret} is public, so that anyone could test a guessed payload against a request digest. */
+    public boolean hasPrivateRequestSecret() {
+        return requestSecret != null || seed != null;
+    }
+
     public Caller getCaller() {
         return caller;
     }

@@ -1,5 +1,10 @@
 package org.nauset.gateway;
 
+import org.nauset.protocol.envelope.Attributes;
+import java.util.Set;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.InstructionSealer;
+import org.nauset.client.sealing.RecipientNames;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,6 +51,10 @@ public final class DurableGateway implements AutoCloseable {
 
     private final JournalWorker worker;
     private final InstanceContext context;
+    private final ClientContext client;
+    private final Credentials credentials;
+    private final InstructionSealer sealer;
+    private final AddressedSubmitter addressedSubmitter;
 
     /** Takes ownership of the port that clusterOpener returns. */
     DurableGateway(
@@ -70,6 +79,10 @@ public final class DurableGateway implements AutoCloseable {
             cluster.close();
             journal.close();
         });
+        this.client = client;
+        this.credentials = credentials;
+        sealer = new InstructionSealer(client, credentials);
+        addressedSubmitter = new AddressedSubmitter(sealer, secret, worker::addRequest);
         worker.start(startTimeout);
     }
 
@@ -110,17 +123,43 @@ public final class DurableGateway implements AutoCloseable {
      */
     public CompletableFuture<DurableSubmission> submit(
             String idempotencyKey, Bytes payload, @Nullable Instant deadline) {
-        if (deadline != null && (deadline.isBefore(Instant.EPOCH) || deadline.isAfter(MAX_DEADLINE))) {
-            return rejectArgument("deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + MAX_DEADLINE);
+        return isValidDeadline(deadline)
+                ? submit(idempotencyKey, Instruction.createPublic(payload).withDeadline(deadline))
+                : rejectDeadline(deadline);
+    }
+
+    /**
+     * Like {@link #submit(String, Bytes, Instant)}. Other recipients, or a change between sealed and unsealed, conflict like
+     * another payload. An unknown key fails with MALFORMED if a recipient is no member or a party has no encryption key. The
+     * journal holds a sealed instruction only as ciphertext. While the members' keys are fetched, a later call may overtake it.
+     */
+    public CompletableFuture<DurableSubmission> submit(String idempotencyKey, Instruction instruction) {
+        Instant deadline = instruction.deadline();
+        int payloadBytes = instruction.payload().getLength();
+        if (!isValidDeadline(deadline)) {
+            return rejectDeadline(deadline);
+        } else if (payloadBytes == 0 || payloadBytes > PAYLOAD_BYTES_LIMIT) {
+            return rejectArgument("payload_bytes=" + payloadBytes + "; expected 1 to " + getMaxPayloadBytes(instruction));
+        } else if (instruction.isSealed() && !credentials.hasPrivateRequestSecret()) {
+            return rejectArgument("sealing with a custom SigningKey needs Credentials.withRequestSecret,"
+                    + " because the request digest would otherwise let anyone test a guessed payload");
         }
-        if (payload.isEmpty() || payload.getLength() > PAYLOAD_BYTES_LIMIT) {
-            return rejectArgument("payload_bytes=" + payload.getLength() + "; expected 1 to " + getMaxPayloadBytes());
-        }
-        return addRequest(
-                Request.Kind.SUBMIT,
-                idempotencyKey,
-                Bytes.wrap(payload.toByteArray()),
+        Instruction copy = new Instruction(
+                Bytes.wrap(instruction.payload().toByteArray()),
+                instruction.recipients(),
+                instruction.isSealed(),
                 deadline == null ? null : Instant.ofEpochMilli(deadline.toEpochMilli()));
+        if (copy.recipients().isEmpty()) {
+            return addRequest(Request.Kind.SUBMIT, idempotencyKey, copy.payload(), copy.deadline());
+        }
+        return KEY_FORMAT.matcher(idempotencyKey).matches()
+                ? addressedSubmitter.submitInstruction(idempotencyKey, copy)
+                : rejectKey();
+    }
+
+    /** See {@link RecipientNames#resolveRecipients}. */
+    public CompletableFuture<Set<Integer>> resolveRecipients(String list) {
+        return RecipientNames.resolveRecipients(client, credentials, list);
     }
 
     /** Fails with NOT_FOUND if the journal does not hold the key. */
@@ -139,7 +178,15 @@ public final class DurableGateway implements AutoCloseable {
 
     /** The current limit for a new key. A known key is answered whatever its size. */
     public int getMaxPayloadBytes() {
-        return context.getMaxPayloadBytes();
+        return context.getMaxPayloadBytes(Attributes.NONE);
+    }
+
+    /** Like {@link #getMaxPayloadBytes()}, for the plaintext of an instruction with these recipients. */
+    public int getMaxPayloadBytes(Instruction instruction) {
+        Attributes addressing = Attributes.NONE
+                .withRecipients(instruction.recipients())
+                .withDirectoryVersion(instruction.isSealed() ? 0 : Attributes.NOT_SEALED);
+        return context.getMaxPayloadBytes(addressing) - sealer.computeOverheadBytes(instruction);
     }
 
     /** Completes after {@link #close}, or fails with the cause of a permanent failure. */
@@ -163,8 +210,7 @@ public final class DurableGateway implements AutoCloseable {
     private CompletableFuture<DurableSubmission> addRequest(
             Request.Kind kind, String key, Bytes payload, @Nullable Instant deadline) {
         if (!KEY_FORMAT.matcher(key).matches()) {
-            return rejectArgument(
-                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
+            return rejectKey();
         }
         Request request = Request.create(kind, key, payload, deadline, context.secret());
         worker.addRequest(request);
@@ -173,6 +219,19 @@ public final class DurableGateway implements AutoCloseable {
 
     private static @Nullable String describeStall(Duration silence, Duration timeout) {
         return silence.compareTo(timeout) > 0 ? "the journal has not answered for " + silence.toSeconds() + " s" : null;
+    }
+
+    private static boolean isValidDeadline(@Nullable Instant deadline) {
+        return deadline == null || !(deadline.isBefore(Instant.EPOCH) || deadline.isAfter(MAX_DEADLINE));
+    }
+
+    private static CompletableFuture<DurableSubmission> rejectDeadline(@Nullable Instant deadline) {
+        return rejectArgument("deadline=" + deadline + "; expected " + Instant.EPOCH + " to " + MAX_DEADLINE);
+    }
+
+    private static CompletableFuture<DurableSubmission> rejectKey() {
+return rejectArgument(
+                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
     }
 
     private static CompletableFuture<DurableSubmission> rejectArgument(String message) {

@@ -159,7 +159,7 @@ public final class Gateway implements AutoCloseable {
      * refuses a recipient. In a callback it throws UNAVAILABLE instead.
      *
      * @throws ClientException MALFORMED if a recipient is no member, a party has no encryption key or the payload is too large;
-     *     UNAVAILABLE if the cluster does not answer within 10 s
+     *     UNAVAILABLE if the cluster does not answer in several seconds
      */
     public PreparedInstruction sealInstruction(Instruction instruction) {
         PreparedInstruction prepared = getSealer().waitForPreparation(instruction);

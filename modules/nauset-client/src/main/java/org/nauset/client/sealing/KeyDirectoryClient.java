@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class KeyDirectoryClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectoryClient.class);
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
     private static final long POLL_INTERVAL_MILLIS = 5000;
 
     /** The validator that has sent a checkpoint may be a few milliseconds ahead of the others, so each is asked repeatedly. */

@@ -1,5 +1,6 @@
 package org.nauset.http.gateway;
 
+import org.nauset.client.sealing.Instruction;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.net.URI;
 import java.time.DateTimeException;
@@ -75,10 +76,10 @@ final class InstructionResource implements HttpService.Resource {
         String method = request.getMethod();
         String key = decodeKey(request);
         QueryParameters parameters = new QueryParameters(
-                request, method.equals("PUT") ? List.of("wait_seconds", "deadline") : List.of("wait_seconds"));
+                request, method.equals("PUT") ? List.of("wait_seconds", "deadline", "recipients", "sealed") : List.of("wait_seconds"));
         int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
-            case "PUT" -> gateway.submit(key, payload, parseDeadline(parameters.getValue("deadline")));
+            case "PUT" -> submitInstruction(key, payload, parameters, body);
             case "DELETE" -> gateway.cancel(key);
             default -> gateway.find(key);
         };
@@ -98,6 +99,30 @@ final class InstructionResource implements HttpService.Resource {
                                 : submission.deadline().toString(),
                         submission.isRecovered(),
                         outcome == null ? null : ReceiptJson.formatReceipt(outcome.receipt())));
+    }
+
+    private CompletableFuture<DurableSubmission> submitInstruction(
+            String key, Bytes payload, QueryParameters parameters, RequestBody body)
+            throws HttpRefusalException, ExecutionException, InterruptedException {
+        Instant deadline = parseDeadline(parameters.getValue("deadline"));
+        String recipientList = parameters.getValue("recipients");
+        String sealed = parameters.getValue("sealed");
+        if (sealed != null && (recipientList == null || !List.of("true", "false").contains(sealed))) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "sealed=" + sealed + "; expected true or false, together with recipients");
+        }
+        if (recipientList == null) {
+            return gateway.submit(key, payload, deadline);
+        }
+        Instruction instruction;
+        try {
+            instruction = new Instruction(
+                    payload, gateway.resolveRecipients(recipientList).get(), !"false".equals(sealed), deadline);
+        } catch (IllegalArgumentException exception) {
+            throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
+        }
+        body.lowerLimit(payload, gateway.getMaxPayloadBytes(instruction));
+        return gateway.submit(key, instruction);
     }
 
     private static @Nullable Outcome waitForOutcome(DurableSubmission submission, int waitSeconds)

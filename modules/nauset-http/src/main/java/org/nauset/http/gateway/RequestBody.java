@@ -18,6 +18,7 @@ final class RequestBody implements AutoCloseable {
     private final InputStream input;
     private final int maxPayloadBytes;
     private final Semaphore oversizedBodyPermits;
+    private boolean hasPermit;
     private boolean isOversized;
 
     /** @param oversizedBodyPermits a body above maxPayloadBytes holds one until it is closed */
@@ -49,13 +50,18 @@ final class RequestBody implements AutoCloseable {
         }
     }
 
+    /** For a limit that depends on the query. */
+    void lowerLimit(Bytes payload, int maxBytes) {
+        isOversized |= payload.getLength() > maxBytes;
+    }
+
     boolean isOversized() {
         return isOversized;
     }
 
     @Override
     public void close() {
-        if (isOversized) {
+        if (hasPermit) {
             oversizedBodyPermits.release();
         }
     }
@@ -67,6 +73,7 @@ final class RequestBody implements AutoCloseable {
                         HttpStatus.TOO_MANY_REQUESTS_429,
                         "too many concurrent bodies exceed max_payload_bytes=" + maxPayloadBytes);
             }
+            hasPermit = true;
             isOversized = true;
             byte[] rest = input.readNBytes(DurableGateway.PAYLOAD_BYTES_LIMIT - start.length);
             if (input.read() < 0) {

@@ -27,8 +27,9 @@ public final class Attributes {
     /** The directory version of a payload that is not sealed. */
     public static final int NOT_SEALED = -1;
 
+    public static final int ENCRYPTION_MODE = 1;
+
     private static final int ITEM_PREFIX_BYTES = 2;
-    private static final int ENCRYPTION_MODE = 1;
 
     /** The size of an instruction's attributes if it has every item. No other kind's are larger. */
     public static final int MAX_ENCODED_BYTES = 1

@@ -87,7 +87,7 @@ public final class ClientClusterChannel implements ClusterChannel {
     }
 
     private static SessionChannel.Instruction convertRow(PendingRow row) {
-        Attributes attributes = Attributes.NONE
+        Attributes attributes = row.addressing()
                 .withRequestDigest(row.requestDigest().encoded())
                 .withDeadlineMillis(
                         row.deadline() == null

@@ -1,5 +1,7 @@
 package org.nauset.gateway.internal.journal;
 
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.gateway.internal.port.OutcomeRow;
 import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestDigest;
@@ -19,6 +21,7 @@ final class RowEncoding {
                 .writeFixedBytes(row.requestDigest().encoded())
                 .writeBytes(row.payload())
                 .writeLong(StoredValues.encodeDeadline(row.deadline()))
+                .writeFixedBytes(row.addressing().getEncoded())
                 .writeBoolean(row.isCancelRequested())
                 .toBytes();
     }
@@ -32,6 +35,7 @@ final class RowEncoding {
                         row.sortValue(),
                         reader.readBytes(),
                         StoredValues.decodeDeadline(reader.readLong()),
+                        Attributes.readForEntry(reader, EntryKind.INSTRUCTION),
                         reader.readBoolean()));
     }
 

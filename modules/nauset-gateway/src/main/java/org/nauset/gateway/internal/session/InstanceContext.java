@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.session;
 
+import org.nauset.gateway.internal.port.PendingRow;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.nauset.gateway.internal.port.ClusterPort;
@@ -25,13 +26,23 @@ public record InstanceContext(
         LongSupplier nonceSource,
         RequestSecret secret,
         Duration keyRetention) {
-    private static final Attributes LARGEST_ATTRIBUTES = Attributes.NONE
-            .withRequestDigest(Bytes.wrap(new byte[RequestDigest.SIZE_BYTES]))
-            .withDeadlineMillis(1);
+    private static final Bytes DIGEST_PLACEHOLDER = Bytes.wrap(new byte[RequestDigest.SIZE_BYTES]);
+    private static final Attributes LARGEST_PUBLIC_ATTRIBUTES = addLargestItems(Attributes.NONE);
 
-    /** The limit of the newest verified committee. Thread-safe. */
-    public int getMaxPayloadBytes() {
-        return Envelope.computeMaxPayloadBytes(cluster.getCommittee().parameters(), WireFormat.V4, LARGEST_ATTRIBUTES);
+    /**
+     * The limit of the newest verified committee, which for a sealed instruction applies to the ciphertext. Thread-safe.
+     *
+     * @param addressing see {@link PendingRow#addressing}
+     */
+    public int getMaxPayloadBytes(Attributes addressing) {
+        return Envelope.computeMaxPayloadBytes(
+                cluster.getCommittee().parameters(),
+                WireFormat.V4,
+                addressing.isEmpty() ? LARGEST_PUBLIC_ATTRIBUTES : addLargestItems(addressing));
+    }
+
+    private static Attributes addLargestItems(Attributes addressing) {
+        return addressing.withRequestDigest(DIGEST_PLACEHOLDER).withDeadlineMillis(1);
     }
 
     /** 0 before the first verified block. */

@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.session;
 
+import org.nauset.protocol.genesis.ProtocolParameters;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class JournalHolder implements AutoCloseable {
     /** Describes the entry by which another process has used the gateway key. */
     private @Nullable String foreignEntry;
 
-    private int checkedMaxPayloadBytes = Integer.MAX_VALUE;
+    private @Nullable ProtocolParameters checkedParameters;
     private long publishedHeight;
     /** When the last receipt arrived, or else when the wait for a session began. */
     private long replayProgressMillis;
@@ -221,10 +222,11 @@ final class JournalHolder implements AutoCloseable {
 
     /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
     private void cancelUnorderableKeys() {
-        int maxPayloadBytes = context.getMaxPayloadBytes();
-        if (maxPayloadBytes != checkedMaxPayloadBytes) {
-            checkedMaxPayloadBytes = maxPayloadBytes;
+        ProtocolParameters parameters = context.cluster().getCommittee().parameters();
+        if (!parameters.equals(checkedParameters)) {
+            checkedParameters = parameters;
             for (PendingKey pending : table.listKeys()) {
+                int maxPayloadBytes = context.getMaxPayloadBytes(pending.row.addressing());
                 if (pending.row.payload().getLength() > maxPayloadBytes && !pending.row.isCancelRequested()) {
                     LOGGER.warn(
                             "Cancelling idempotency_key={}, which exceeds max_payload_bytes={}",

@@ -163,8 +163,9 @@ final class KeyRecords {
                 submission.key(),
                 submission.requestDigest(),
                 nextSequence++,
-                submission.payload(),
+                Objects.requireNonNull(submission.submittedPayload()),
                 submission.deadline(),
+                submission.addressing(),
                 /* isCancelRequested= */ false));
     }
 

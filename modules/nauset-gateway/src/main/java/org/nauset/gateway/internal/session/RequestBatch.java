@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.session;
 
+import org.nauset.protocol.envelope.Attributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -66,7 +67,7 @@ final class RequestBatch {
         for (Request request : requests) {
             try {
                 applyRequest(journal, request);
-            } catch (ClientException | AmbiguousKeyException | KeyConflictException refusal) {
+            } catch (ClientException | AmbiguousKeyException | KeyConflictException | UnpreparedInstructionException refusal) {
                 replies.add(() -> request.reply().completeExceptionally(refusal));
             }
         }
@@ -168,8 +169,12 @@ final class RequestBatch {
             OutcomeRow row = records.addRevokedKey(request);
             outcomesByKeyDigest.put(row.getKeyDigest(), row);
             answerWithOutcome(request, row);
-        } else if (request.payload().getLength() > context.getMaxPayloadBytes()) {
-            replies.add(() -> refuseAfterConfirmation(context, request.payload().getLength(), request.reply()));
+        } else if (request.submittedPayload() == null) {
+            throw new UnpreparedInstructionException();
+        } else if (request.submittedPayload().getLength() > context.getMaxPayloadBytes(request.addressing())) {
+            int payloadBytes = request.payload().getLength();
+            int sealingBytes = request.submittedPayload().getLength() - payloadBytes;
+            replies.add(() -> refuseAfterConfirmation(context, payloadBytes, sealingBytes, request.addressing(), request.reply()));
         } else {
             checkCapacity();
             applyToPendingKey(request, records.addPendingKey(request));
@@ -197,7 +202,7 @@ final class RequestBatch {
         }
         boolean isConflict = request.kind() == Request.Kind.SUBMIT
                 && decided.payloadDigest() != null
-                && !decided.payloadDigest().equals(EntryLeaf.computePayloadDigest(request.payload()));
+                && (!request.addressing().isEmpty() || !decided.payloadDigest().equals(EntryLeaf.computePayloadDigest(request.payload())));
         addReply(
                 request,
                 new DurableSubmission(
@@ -272,10 +277,10 @@ final class RequestBatch {
     /** A caller does not repeat a MALFORMED request, so a quorum must confirm the limit first. The payload is not retained. */
     @SuppressWarnings("FutureReturnValueIgnored") // A confirmation does not fail.
     private static void refuseAfterConfirmation(
-            InstanceContext context, int payloadBytes, CompletableFuture<DurableSubmission> reply) {
+            InstanceContext context, int payloadBytes, int sealingBytes, Attributes addressing, CompletableFuture<DurableSubmission> reply) {
         context.cluster().confirmCommittee().thenAccept(isConfirmed -> {
-            int maxPayloadBytes = context.getMaxPayloadBytes();
-            String violation = "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes;
+            int maxPayloadBytes = context.getMaxPayloadBytes(addressing) - sealingBytes;
+            String violation = "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes + (sealingBytes == 0 ? "" : ", which is lower by sealing_bytes=" + sealingBytes);
             if (payloadBytes <= maxPayloadBytes) {
                 reply.completeExceptionally(new ClientException(
                         ErrorCode.UNAVAILABLE, "the cluster's limits have changed; submit the key again"));

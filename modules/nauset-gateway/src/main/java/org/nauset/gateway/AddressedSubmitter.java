@@ -1,0 +1,76 @@
+package org.nauset.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
+import org.nauset.client.concurrent.GuardedFuture;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.InstructionSealer;
+import org.nauset.client.sealing.PreparedInstruction;
+import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.session.Request;
+import org.nauset.gateway.internal.session.UnpreparedInstructionException;
+import org.nauset.protocol.grpc.ErrorCode;
+
+/**
+ * Submits instructions with recipients. It seals on the caller's thread, so that the journal gets only ciphertext. If it cannot
+ * seal at once, the journal still answers a known key: a retry depends neither on the cluster nor on the recipient's membership.
+ * Thread-safe.
+ */
+final class AddressedSubmitter {
+    private static final int MAX_WAITING_COUNT = 4096;
+
+    private final InstructionSealer sealer;
+    private final RequestSecret secret;
+    private final Consumer<Request> requestQueue;
+    private final Semaphore waitingPermits = new Semaphore(MAX_WAITING_COUNT);
+
+    AddressedSubmitter(InstructionSealer sealer, RequestSecret secret, Consumer<Request> requestQueue) {
+        this.sealer = sealer;
+        this.secret = secret;
+        this.requestQueue = requestQueue;
+    }
+
+    /** @param instruction its payload must not change */
+    CompletableFuture<DurableSubmission> submitInstruction(String key, Instruction instruction) {
+        PreparedInstruction prepared = sealer.tryPrepareInstruction(instruction);
+        CompletableFuture<DurableSubmission> reply = addRequest(key, instruction, prepared);
+        if (prepared != null) {
+            return reply;
+        }
+        return GuardedFuture.createCopy(reply.exceptionallyCompose(failure ->
+                isUnprepared(failure) ? prepareAndSubmit(key, instruction) : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<DurableSubmission> prepareAndSubmit(String key, Instruction instruction) {
+        if (!waitingPermits.tryAcquire()) {
+            throw new ClientException(
+                    ErrorCode.OVERLOADED,
+                    "request_count=" + MAX_WAITING_COUNT + " are waiting for the members' encryption keys");
+        }
+        return sealer.prepareInstruction(instruction)
+                .handle((prepared, refusal) -> {
+                    waitingPermits.release();
+                    // Even a refusal needs another lookup, because a concurrent retry may have been accepted meanwhile.
+                    return addRequest(key, instruction, prepared)
+                            .exceptionallyCompose(
+                                    failure -> CompletableFuture.failedFuture(isUnprepared(failure) ? refusal : failure));
+                })
+                .thenCompose(reply -> reply);
+    }
+
+    private CompletableFuture<DurableSubmission> addRequest(
+            String key, Instruction instruction, @Nullable PreparedInstruction prepared) {
+        Request request = Request.createAddressed(key, instruction, prepared, secret);
+        requestQueue.accept(request);
+        return request.reply();
+    }
+
+    private static boolean isUnprepared(Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                instanceof UnpreparedInstructionException;
+    }
+}

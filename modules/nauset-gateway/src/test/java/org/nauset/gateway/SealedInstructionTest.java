@@ -1,0 +1,160 @@
+package org.nauset.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.Credentials;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeValidator;
+import org.nauset.client.fake.MemberKeyrings;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.gateway.internal.store.SqliteDatabases;
+import org.nauset.gateway.internal.store.TestDatabases;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.sealing.OpenedPayload;
+
+/** The gateway belongs to member 0. */
+class SealedInstructionTest extends GatewayFixture {
+    private static final String SECRET_TEXT = "pay 100 to account CH9300762011623852957";
+    private static final Bytes PAYMENT = Bytes.wrap(SECRET_TEXT.getBytes(ISO_8859_1));
+    private static final Instruction SEALED = Instruction.createSealed(PAYMENT, Set.of(2));
+
+    private MemberKeyrings keyrings;
+
+    SealedInstructionTest() {
+        product = TestDatabases.Product.SQLITE;
+    }
+
+    @BeforeEach
+    void publishKeys(@TempDir Path directory) {
+        keyrings = new MemberKeyrings(cluster, directory);
+        keyrings.publishKeys(0, 2);
+    }
+
+    @Test
+    void aRetryWithOtherCiphertextPaysOnceEvenAfterTheJournalIsLost() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        Outcome outcome = waitForOutcome(gateway.submit("k", SEALED));
+        assertThat(outcome.status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(waitForOutcome(gateway.submit("k", SEALED))).isEqualTo(outcome);
+        gateway.close();
+        keyrings.publishKey(2, false);
+
+        assertThat(waitForOutcome(openActiveGateway("b").submit("k", SEALED))).isEqualTo(outcome);
+        assertThat(keyrings.openInstructions(2)).extracting(OpenedPayload::plaintext).containsExactly(PAYMENT);
+    }
+
+    @Test
+    void otherRecipientsOrAnotherModeConflictEvenIfTheyCannotBeSealed() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        waitForOutcome(gateway.submit("k", SEALED));
+
+        for (Instruction other : List.of(
+                Instruction.createPublic(PAYMENT),
+                Instruction.createUnsealed(PAYMENT, Set.of(2)),
+                Instruction.createSealed(PAYMENT, Set.of(0, 2)),
+                Instruction.createSealed(PAYMENT, Set.of(3)),
+                Instruction.createSealed(PAYMENT, Set.of(99)),
+                Instruction.createSealed(createPayload(0), Set.of(2)))) {
+            assertConflict(gateway.submit("k", other));
+        }
+    }
+
+    @Test
+    void aPendingRowHoldsOnlyCiphertextAndSurvivesARestart() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        waitForResult(gateway.submit("k", SEALED));
+        waitForResult(gateway.submit("public", Bytes.wrap("a public payload".getBytes(ISO_8859_1))));
+        endCensorship(gateway);
+        assertThat(readJournalFiles()).contains("a public payload").doesNotContain(SECRET_TEXT);
+
+        assertThat(waitForOutcome(openActiveGateway("a").find("k")).status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(keyrings.openInstructions(2)).extracting(OpenedPayload::plaintext).containsOnlyOnce(PAYMENT);
+    }
+
+    @Test
+    void aPendingRowForARetiredKeyStaysUndeliverableAndANewKeyPays() throws Exception {
+        DurableGateway first = openActiveGateway("a");
+        setBehavior(Behavior.CENSOR);
+        waitForResult(first.submit("k", SEALED));
+        endCensorship(first);
+        keyrings.publishKey(2, true);
+
+        DurableGateway second = openActiveGateway("a");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(waitForOutcome(second.submit("k", SEALED)).status()).isEqualTo(Outcome.Status.UNDELIVERABLE);
+        }
+        assertThat(waitForOutcome(second.submit("k2", SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void aRefusalLeavesTheKeyUnusedAndEndsWithThePublication() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        Instruction instruction = Instruction.createSealed(PAYMENT, Set.of(3));
+        assertThatThrownBy(() -> waitForResult(gateway.submit("k", instruction)))
+                .hasMessageContainingAll("MALFORMED", "memberIndex=3 has no encryption key");
+        assertThatThrownBy(() -> waitForResult(gateway.submit("k", Instruction.createUnsealed(PAYMENT, Set.of(4)))))
+                .hasMessageContainingAll("MALFORMED", "memberIndex=4 is not a member");
+        assertRefused(gateway.find("k"), ErrorCode.NOT_FOUND);
+
+        keyrings.publishKey(3, false);
+        assertThat(waitForOutcome(gateway.submit("k", instruction)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void aPaidKeyIsAnsweredWithoutTheCluster() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        Outcome outcome = waitForOutcome(gateway.submit("k", SEALED));
+        cluster.getValidators().forEach(validator -> validator.directoryFilter = page -> page.toBuilder().clearCheckpoint().build());
+        cluster.orderKeyPublication(1);
+        waitForOutcome(gateway.submit("public", PAYMENT));
+        cluster.getValidators().forEach(FakeValidator::crash);
+
+        assertThat(waitForOutcome(gateway.submit("k", SEALED))).isEqualTo(outcome);
+        assertRefused(gateway.submit("k2", SEALED), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void theSizeLimitCountsTheKeyBlock() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        int maxBytes = gateway.getMaxPayloadBytes(SEALED);
+        assertThat(maxBytes).isEqualTo(gateway.getMaxPayloadBytes() - 188);
+
+        assertThatThrownBy(() -> waitForResult(
+                        gateway.submit("k", Instruction.createSealed(Bytes.wrap(new byte[maxBytes + 1]), Set.of(2)))))
+                .hasMessageContainingAll("MALFORMED", "max_payload_bytes=" + maxBytes, "sealing_bytes=188");
+        assertThat(waitForOutcome(gateway.submit("k", Instruction.createSealed(Bytes.wrap(new byte[maxBytes]), Set.of(2)))).status())
+                .isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void sealingIsRefusedWithAPublicRequestSecret() throws Exception {
+        Credentials credentials = Credentials.create(CallerRole.GATEWAY, 0, cluster.getGatewayCredentials(0).getKey());
+        DurableGateway gateway = openGateway(getJournal("a"), credentials);
+        assertThatThrownBy(() -> waitForResult(gateway.submit("k", SEALED))).hasMessageContaining("withRequestSecret");
+    }
+
+    private String readJournalFiles() throws IOException {
+        StringBuilder content = new StringBuilder();
+        try (Stream<Path> files = Files.walk(((SqliteDatabases) databases).directory())) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                content.append(Files.readString(file, ISO_8859_1));
+            }
+        }
+        return content.toString();
+    }
+}

@@ -120,7 +120,7 @@ class SealedInstructionTest extends GatewayFixture {
         DurableGateway gateway = openActiveGateway("a");
         Outcome outcome = waitForOutcome(gateway.submit("k", SEALED));
         cluster.getValidators().forEach(validator -> validator.directoryFilter = page -> page.toBuilder().clearCheckpoint().build());
-        cluster.orderKeyPublication(1);
+        keyrings.orderKey(1, false);
         waitForOutcome(gateway.submit("public", PAYMENT));
         cluster.getValidators().forEach(FakeValidator::crash);
 

@@ -1,5 +1,7 @@
 package org.nauset.client.fake;
 
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import java.nio.file.Path;
 import java.util.List;
 import org.nauset.client.ClientContext;
@@ -24,9 +26,20 @@ public record MemberKeyrings(FakeCluster cluster, Path directory) {
         }
     }
 
+    /** Like {@link #publishKey}, but it works whatever the validators do. */
+    public void orderKey(int memberIndex, boolean retiresPrevious) {
+        Keyring keyring = openKeyring(memberIndex);
+        int sequence = keyring.listPublicKeys().size();
+        cluster.orderEnvelope(Envelope.signKeyPublication(
+                cluster.getContext().getSigningContext(),
+                cluster.getMemberCredentials(memberIndex).getKey(),
+                sequence,
+                new KeyPublication(memberIndex, keyring.createKey(), retiresPrevious)));
+    }
+
     public void publishKeys(int... memberIndexes) {
         for (int memberIndex : memberIndexes) {
-            publishKey(memberIndex, false);
+            orderKey(memberIndex, false);
         }
     }
 

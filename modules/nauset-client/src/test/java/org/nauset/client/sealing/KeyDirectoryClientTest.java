@@ -1,0 +1,169 @@
+package org.nauset.client.sealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nauset.client.fake.FakeCluster.waitForOutcome;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.client.ClientException;
+import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.gateway.Gateway;
+import org.nauset.client.gateway.Outcome;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.DirectoryDigest;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.grpc.DirectoryPage;
+import org.nauset.protocol.sealing.KeyDirectory;
+
+/** Validator 0 is the first that a client of member 0 asks. */
+class KeyDirectoryClientTest extends SealingFixture {
+    private static final KeyPublication FORGED_KEY = new KeyPublication(2, Bytes.parseHex("09" + "00".repeat(31)), false);
+
+    enum Lie {
+        APPENDED_KEY,
+        APPENDED_KEY_WITH_FORGED_HEADER,
+        OMITTED_KEY,
+        TRUNCATED_KEY,
+        ENDLESS_PAGES,
+        HUGE_VERSION
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLyingValidatorCannotChangeTheDirectory(Lie lie) {
+        cluster.getValidator(0).directoryFilter = page -> alterPage(page, lie);
+
+        KeyDirectory fetched = getClient().fetchCurrentDirectory(cluster.getGatewayCredentials(0)).join();
+        assertThat(fetched.getPublications())
+                .extracting(KeyPublication::publicKey)
+                .containsExactly(
+                        keyrings.openKeyring(0).listPublicKeys().get(0),
+                        keyrings.openKeyring(2).listPublicKeys().get(0));
+    }
+
+    @Test
+    void aReplayedDirectoryHidesNoKeyOfAVerifiedCheckpoint() {
+        AtomicReference<DirectoryPage> firstPage = new AtomicReference<>();
+        cluster.getValidator(0).directoryFilter = page -> firstPage.updateAndGet(first -> first == null ? page : first);
+        Gateway gateway = cluster.openGateway(0);
+        waitForOutcome(gateway.submit(SEALED));
+        keyrings.orderKey(2, true);
+        waitForOutcome(gateway.submit(PAYMENT));
+
+        assertThat(waitForOutcome(gateway.submit(SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void pagesAreJoinedAndASilentValidatorIsSkipped() {
+        cluster.getValidator(0).setBehavior(Behavior.SILENT);
+        setFilters(page -> page.toBuilder()
+                .setPublications(page.getPublications().substring(0, Math.min(35, page.getPublications().size())))
+                .build());
+
+        assertThat(getClient().fetchVersion(cluster.getReaderCredentials(), 2).join().getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void anIdleSenderLearnsOfARetirement() {
+        Gateway gateway = cluster.openGateway(0);
+        waitForOutcome(gateway.submit(SEALED));
+        keyrings.orderKey(2, true);
+
+        waitUntil(() -> getClient().getDirectory().getVersion() == 3);
+        assertThat(waitForOutcome(gateway.submit(SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void theCallersOfOneContextShareTheirRequests() {
+        AtomicInteger requestCount = new AtomicInteger();
+        setFilters(page -> {
+            requestCount.incrementAndGet();
+            return page;
+        });
+        List<CompletableFuture<KeyDirectory>> fetches = IntStream.range(0, 750)
+                .mapToObj(index -> getClient().fetchCurrentDirectory(cluster.getGatewayCredentials(index % 2)))
+                .toList();
+
+        assertThat(fetches).extracting(fetch -> fetch.join().getVersion()).containsOnly(2);
+        // One fetch, which a slow machine may hedge over all validators, and polls.
+        assertThat(requestCount.get()).isBetween(1, 20);
+    }
+
+    @Test
+    void aClosedContextEndsEachFetch() {
+        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.SILENT));
+        CompletableFuture<KeyDirectory> running = getClient().fetchVersion(cluster.getReaderCredentials(), 1);
+        cluster.getContext().close();
+
+        for (CompletableFuture<KeyDirectory> fetch : List.of(running, getClient().fetchVersion(cluster.getReaderCredentials(), 1))) {
+            assertThatThrownBy(() -> ClientException.joinCall(fetch)).hasMessageContaining("UNAVAILABLE");
+        }
+    }
+
+    @Test
+    void namesAndIndexesResolveAndOtherTextIsRefused() {
+        String name = cluster.getContext().getCommittee().members().get(3).name();
+        assertThat(resolveRecipients(name + " ,index:1,index:3")).containsExactly(1, 3);
+        for (String list : List.of("", "index:1,", "index:1,".repeat(8) + "index:1", "a\nb")) {
+            assertThatThrownBy(() -> resolveRecipients(list)).hasMessageContaining("expected 1 to 8 member names");
+        }
+        for (String list : List.of("bank-x", "3", "index:-1", "index:9999")) {
+            assertThatThrownBy(() -> resolveRecipients(list)).hasMessageContaining("recipient=" + list + " is not a member");
+        }
+    }
+
+    private Set<Integer> resolveRecipients(String list) {
+        return ClientException.joinCall(
+                RecipientNames.resolveRecipients(cluster.getContext(), cluster.getGatewayCredentials(0), list));
+    }
+
+    private KeyDirectoryClient getClient() {
+        return cluster.getContext().getKeyDirectoryClient();
+    }
+
+    private void setFilters(UnaryOperator<DirectoryPage> filter) {
+        cluster.getValidators().forEach(validator -> validator.directoryFilter = filter);
+    }
+
+    private static DirectoryPage alterPage(DirectoryPage page, Lie lie) {
+        DirectoryPage.Builder appended = page.toBuilder()
+                .setVersion(page.getVersion() + 1)
+                .setPublications(page.getPublications().concat(ApiMessages.toByteString(FORGED_KEY.encode())));
+        return (switch (lie) {
+                    case APPENDED_KEY -> appended;
+                    case APPENDED_KEY_WITH_FORGED_HEADER -> appended.setCheckpoint(ApiMessages.toByteString(forgeCheckpoint(page)));
+                    case OMITTED_KEY -> page.toBuilder().setVersion(1);
+                    case TRUNCATED_KEY -> page.toBuilder().setPublications(ApiMessages.toByteString(FORGED_KEY.encode().slice(0, 34)));
+                    case ENDLESS_PAGES -> appended.setVersion(256);
+                    case HUGE_VERSION -> appended.setVersion(-1);
+                })
+                .build();
+    }
+
+    /** The header ends with the directory digest. */
+    private static Bytes forgeCheckpoint(DirectoryPage page) {
+        Checkpoint checkpoint = ApiMessages.decodeCheckpoint(page.getCheckpoint());
+        BlockHeader header = checkpoint.header();
+        return new ByteWriter()
+                .writeFixedBytes(checkpoint.encode().slice(0, header.getEncodedBytes() - Digest.SIZE_BYTES))
+                .writeDigest(DirectoryDigest.computeNext(header.directoryDigest(), FORGED_KEY))
+                .writeFixedBytes(checkpoint.signature())
+                .toBytes();
+    }
+}

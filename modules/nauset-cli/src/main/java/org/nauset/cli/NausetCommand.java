@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.cli.inbox.DisclosureCommand;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -50,6 +51,7 @@ public final class NausetCommand {
             AuditCommand.class,
             ForksCommand.class,
             ReceiptCommand.class,
+            DisclosureCommand.class,
             AotCacheCommand.class);
 
     private NausetCommand() {}

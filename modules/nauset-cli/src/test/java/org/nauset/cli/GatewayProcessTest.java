@@ -33,23 +33,18 @@ import org.nauset.validator.peer.LoopbackPorts;
 class GatewayProcessTest {
     private static final int VALIDATOR_PORT_COUNT = 4 * ValidatorAddresses.PORTS_PER_VALIDATOR;
 
-    private final HttpClient httpClient =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
     @TempDir
     Path directory;
 
     private ClusterLayout layout;
     private String listenAddress;
-    private Process gateway;
-    private String token = "";
+    private HttpGatewayProcess gateway;
 
     @AfterEach
     void stopProcesses() throws Exception {
         if (gateway != null) {
-            gateway.destroyForcibly().waitFor();
+            gateway.close();
         }
-        httpClient.close();
         LocalCluster.open(layout.directory()).stopValidators();
     }
 
@@ -70,16 +65,17 @@ class GatewayProcessTest {
                         basePort)
                 .assertSuccess();
         runCommand("cluster", "start", "--dir", layout.directory()).assertSuccess();
-        startGateway();
+        gateway = new HttpGatewayProcess(directory, layout.getGatewayConfigFile(1), listenAddress);
+        gateway.startProcess();
 
-        JsonNode reply = sendRequest("PUT", "a%3A1", "pay 1", 200);
+        JsonNode reply = gateway.sendRequest("PUT", "a%3A1", "pay 1", 200);
         assertThat(reply.get("status").asText()).isEqualTo("final");
         checkSupportCommands(reply.get("receipt"));
-        gateway.destroyForcibly().waitFor();
+        gateway.killProcess();
         configureExportedSecret();
-        startGateway();
+        gateway.startProcess();
         for (String method : List.of("PUT", "GET", "DELETE")) {
-            assertThat(sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
+            assertThat(gateway.sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
         }
         checkEncodedBodies();
         checkBadRequests();
@@ -121,7 +117,7 @@ class GatewayProcessTest {
     private String sendRawRequest(String headers, String body) throws IOException {
         URI uri = URI.create("http://" + listenAddress);
         try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
-            String request = "PUT /v1/instructions/b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + token + "\r\n"
+            String request = "PUT /v1/instructions/b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + gateway.token + "\r\n"
                     + headers + "\r\n\r\n" + body;
             socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
@@ -130,21 +126,21 @@ class GatewayProcessTest {
     }
 
     private void checkBadRequests() throws Exception {
-        assertThat(sendRequest("PUT", "a:1", "pay 2", 409).toString()).contains("another payload");
-        assertThat(sendRequest("DELETE", "b", "", 404).toString()).contains("idempotency_key=b");
-        assertThat(sendRequest("PUT", "b", "", 400).toString()).contains("payload_bytes=0");
-        assertThat(sendRequest("PUT", "b", "x".repeat(32_769), 413).toString()).contains("max_payload_bytes=32768");
-        assertThat(sendRequest("PUT", "a:1", "x".repeat(32_769), 409).toString())
+        assertThat(gateway.sendRequest("PUT", "a:1", "pay 2", 409).toString()).contains("another payload");
+        assertThat(gateway.sendRequest("DELETE", "b", "", 404).toString()).contains("idempotency_key=b");
+        assertThat(gateway.sendRequest("PUT", "b", "", 400).toString()).contains("payload_bytes=0");
+        assertThat(gateway.sendRequest("PUT", "b", "x".repeat(32_769), 413).toString()).contains("max_payload_bytes=32768");
+        assertThat(gateway.sendRequest("PUT", "a:1", "x".repeat(32_769), 409).toString())
                 .contains("another payload");
-        assertThat(sendRequest("PUT", "a:1;2", "pay 1", 400).toString()).contains("key is invalid");
-        assertThat(sendRequest("PUT", "a%2Fb", "x", 400).toString()).contains("malformed");
-        assertThat(sendRequest("PUT", "b?wait=1", "x", 400).toString()).contains("parameter wait ");
-        assertThat(sendRequest("PUT", "b?deadline=2027-01-31T17:00:00", "x", 400)
+        assertThat(gateway.sendRequest("PUT", "a:1;2", "pay 1", 400).toString()).contains("key is invalid");
+        assertThat(gateway.sendRequest("PUT", "a%2Fb", "x", 400).toString()).contains("malformed");
+        assertThat(gateway.sendRequest("PUT", "b?wait=1", "x", 400).toString()).contains("parameter wait ");
+        assertThat(gateway.sendRequest("PUT", "b?deadline=2027-01-31T17:00:00", "x", 400)
                         .toString())
                 .contains("with an offset");
-        assertThat(sendRequest("POST", "b", "x", 405).toString()).contains("method=POST");
-        token = token.substring(1);
-        assertThat(sendRequest("PUT", "b", "x", 401).toString()).contains("Authorization");
+        assertThat(gateway.sendRequest("POST", "b", "x", 405).toString()).contains("method=POST");
+        gateway.token = gateway.token.substring(1);
+        assertThat(gateway.sendRequest("PUT", "b", "x", 401).toString()).contains("Authorization");
     }
 
     private void checkSupportCommands(JsonNode receipt) throws Exception {
@@ -177,48 +173,6 @@ class GatewayProcessTest {
                         .assertSuccess()
                         .parseLines())
                 .isEqualTo(earlierEntries);
-    }
-
-    private void startGateway() throws IOException {
-        Path stateDirectory = directory.resolve("state");
-        gateway = CommandResult.createProcessBuilder(
-                        directory.resolve("gateway"),
-                        "gateway",
-                        "serve",
-                        "--config",
-                        layout.getGatewayConfigFile(1),
-                        "--state-dir",
-                        stateDirectory,
-                        "--listen",
-                        listenAddress)
-                .start();
-        HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz"))
-                .build();
-        for (int attemptIndex = 0;
-                httpClient
-                        .sendAsync(probe, HttpResponse.BodyHandlers.discarding())
-                        .handle((response, failure) -> failure != null || response.statusCode() != 200)
-                        .join();
-                attemptIndex++) {
-            assertThat(gateway.isAlive() && attemptIndex < 2400)
-                    .as(Files.readString(directory.resolve("gateway/stderr")))
-                    .isTrue();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
-        }
-        token = Files.readString(stateDirectory.resolve("token"));
-    }
-
-    private JsonNode sendRequest(String method, String key, String body, int expectedStatusCode) throws Exception {
-        URI uri = URI.create(
-                "http://" + listenAddress + "/v1/instructions/" + key + (key.contains("?") ? "" : "?wait_seconds=60"));
-        HttpResponse<String> response = httpClient.send(
-                HttpRequest.newBuilder(uri)
-                        .header("Authorization", "Bearer " + token)
-                        .method(method, HttpRequest.BodyPublishers.ofString(body))
-                        .build(),
-                HttpResponse.BodyHandlers.ofString());
-        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatusCode);
-        return new ObjectMapper().readTree(response.body());
     }
 
     private CommandResult runCommand(Object... arguments) throws Exception {

@@ -62,8 +62,9 @@ public final class ReceiptCommand {
                         "it has kind=" + kindName + "; expected an entry that orders " + payloadFile);
             }
             if (payloadDigest != null && !leaf.payloadDigest().equals(payloadDigest)) {
-                throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s"
-                        .formatted(kindName, leaf.payloadDigest().toHex(), payloadFile));
+                throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s%s"
+                        .formatted(kindName, leaf.payloadDigest().toHex(), payloadFile,
+                        leaf.attributes().isSealed() ? "; the entry is sealed, so only `nauset disclosure verify` proves its plaintext" : ""));
             }
         });
         StandardOutput.printLine(new ResultLine(verifiedCount));

@@ -1,24 +1,39 @@
 package org.nauset.cli.inbox;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.StandardOutput;
+import org.nauset.cli.client.LineFiles;
 import org.nauset.cli.client.LinePrinter;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
+import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
 import org.nauset.client.line.InboxLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.receipt.ReceiptVerifier;
+import org.nauset.client.sealing.DisclosureJson;
+import org.nauset.client.sealing.Disclosures;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.sealing.Keyring;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code nauset inbox}. */
-@Command(name = "inbox", description = "Reads the instructions that name the member as a recipient.")
+@Command(name = "inbox", description = "Reads the instructions that name the member as a recipient, and discloses sealed ones.")
 public final class InboxCommand {
+    record ImportLine(long importedCount) {}
+
+    private static final String KEYRING_DESCRIPTION = "The directory of the member's private encryption keys.";
+
     @Command(
             name = "tail",
             description = "Prints verified entries with their plaintext as JSON lines, and waits for future ones.")
@@ -28,7 +43,7 @@ public final class InboxCommand {
                             names = "--keyring",
                             required = true,
                             paramLabel = "DIR",
-                            description = "The member's encryption keys.")
+                            description = KEYRING_DESCRIPTION)
                     Path keyringDirectory,
             @Option(names = "--from", required = true, paramLabel = "N", description = "The first ordinal.")
                     long fromOrdinal,
@@ -45,5 +60,54 @@ public final class InboxCommand {
                         fromOrdinal))) {
             printer.printStream(stream);
         }
+    }
+
+    @Command(
+            name = "disclose",
+            description = "Prints a disclosure, with which anyone can read and verify a sealed entry. Needs a reader's key.")
+    void discloseEntries(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
+                    Path keyringDirectory,
+            @Option(
+                            names = "--position",
+                            required = true,
+                            split = ",",
+                            paramLabel = "P",
+                            description = "The position of an entry that the member has sent or received.")
+                    List<Long> positions) {
+        positions.forEach(position -> UsageException.checkOptionRange("position", position, 0, ByteReader.MAX_COUNTER));
+        Keyring keyring = Keyring.open(keyringDirectory);
+        ClientConfig config = ClientConfig.read(configOption.getFile());
+        try (ClientContext context = ClientContext.open(config);
+                StandardOutput output = new StandardOutput()) {
+            Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
+            for (long position : positions) {
+                output.writeLine(DisclosureJson.formatDisclosure(
+                        Disclosures.fetchDisclosure(context, credentials, keyring, position)));
+            }
+        }
+        System.err.println("Keep the output confidential. It also opens the other entries that the same gateway sealed"
+                + " for the same recipients within an hour.");
+    }
+
+    @Command(
+            name = "import-disclosure",
+            description = "Verifies disclosures, and stores their seeds, so that the member reads entries whose key it has lost.")
+    void importDisclosures(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
+                    Path keyringDirectory,
+            @Parameters(paramLabel = "FILE", description = DisclosureCommand.FILE_DESCRIPTION) Path file)
+            throws IOException {
+        Keyring keyring = Keyring.open(keyringDirectory);
+        ReceiptVerifier verifier = new ReceiptVerifier(
+                GenesisFile.read(ClientConfig.read(configOption.getFile()).genesisFile()));
+        StandardOutput.printLine(new ImportLine(LineFiles.verifyLines(
+                file,
+                DisclosureJson.MAX_LINE_LENGTH,
+                "disclosure",
+                json -> DisclosureJson.verifyLine(json, verifier)
+                        .importSeed(verifier.getSigningContext().clusterId(), keyring))));
     }
 }

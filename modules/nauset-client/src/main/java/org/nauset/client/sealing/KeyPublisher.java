@@ -1,5 +1,7 @@
 package org.nauset.client.sealing;
 
+import io.grpc.ClientCall;
+import org.nauset.protocol.grpc.SubmitResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ public final class KeyPublisher {
     public record PublishedKey(KeyPublication publication, int directoryVersion) {}
 
     /** A validator gets a few times the usual latency to make the publication final, before others are asked too. */
-    private static final QuerySchedule SCHEDULE = new QuerySchedule(2000, 5000, 100, Integer.MAX_VALUE);
+    private static final QuerySchedule SCHEDULE = new QuerySchedule(2000, QuerySchedule.NEVER, 100, 1);
 
     private final ClientContext context;
     private final Credentials credentials;
@@ -125,12 +127,15 @@ public final class KeyPublisher {
         String repetition =
                 "repeat with --public-key " + publication.publicKey().toHex();
         KeyDirectory result = QueryRunner.runCall(context, credentials, timeout, () -> {}, runner -> {
-            Map<ValidatorConnection, CompletableFuture<?>> acceptances = new HashMap<>();
+            Map<ValidatorConnection, CompletableFuture<ClientException>> rejections = new HashMap<>();
             return runner.runQuery(
-                    connection -> acceptances
-                            .computeIfAbsent(connection, unused -> submitEnvelope(connection, envelope))
-                            .thenCompose(
-                                    accepted -> context.getKeyDirectoryClient().downloadDirectory(connection)),
+                    connection -> {
+                        CompletableFuture<ClientException> rejection =
+                                rejections.computeIfAbsent(connection, unused -> submitEnvelope(connection, envelope));
+                        return rejection.isDone()
+                                ? CompletableFuture.failedFuture(rejection.join())
+                                : context.getKeyDirectoryClient().downloadDirectory(connection);
+                    },
                     new CompletionRule<KeyDirectory, KeyDirectory>(
                             1,
                             Integer.MAX_VALUE,
@@ -160,24 +165,21 @@ public final class KeyPublisher {
         return keys;
     }
 
-    /** Completes when the validator has accepted envelope, which it may still drop. */
-    private static CompletableFuture<?> submitEnvelope(ValidatorConnection connection, Envelope envelope) {
-        CompletableFuture<EnvelopeResult> acceptance = new CompletableFuture<>();
-        connection
-                .startStream(
-                        NausetGrpc.getSubmitMethod(),
-                        response -> response.getResultsList().forEach(result -> {
-                            if (result.hasError()) {
-                                acceptance.completeExceptionally(ClientException.createForValidator(
-                                        connection.getValidatorIndex(), result.getError()));
-                            } else {
-                                acceptance.complete(result);
-                            }
-                        }),
-                        acceptance::completeExceptionally)
-                .sendMessage(SubmitRequest.newBuilder()
-                        .addEnvelopes(ApiMessages.toByteString(envelope.getEncoded()))
-                        .build());
-        return acceptance;
+    /** Completes if the validator refuses or skips envelope. It reports no acceptance. */
+    private static CompletableFuture<ClientException> submitEnvelope(ValidatorConnection connection, Envelope envelope) {
+        CompletableFuture<ClientException> rejection = new CompletableFuture<>();
+        ClientCall<SubmitRequest, SubmitResponse> call = connection.startStream(
+                NausetGrpc.getSubmitMethod(),
+                response -> response.getResultsList().stream()
+                        .filter(EnvelopeResult::hasError)
+                        .forEach(result -> rejection.complete(
+                                ClientException.createForValidator(connection.getValidatorIndex(), result.getError()))),
+                rejection::complete);
+        // A hint of a backlog may precede the result.
+        call.request(1);
+        call.sendMessage(SubmitRequest.newBuilder()
+                .addEnvelopes(ApiMessages.toByteString(envelope.getEncoded()))
+                .build());
+        return rejection;
     }
 }

@@ -3,20 +3,14 @@ package org.nauset.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -117,8 +111,8 @@ class GatewayProcessTest {
     private String sendRawRequest(String headers, String body) throws IOException {
         URI uri = URI.create("http://" + listenAddress);
         try (Socket socket = new Socket(uri.getHost(), uri.getPort())) {
-            String request = "PUT /v1/instructions/b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + gateway.token + "\r\n"
-                    + headers + "\r\n\r\n" + body;
+            String request = "PUT /v1/instructions/b HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + gateway.token
+                    + "\r\n" + headers + "\r\n\r\n" + body;
             socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
                     .readLine();
@@ -129,7 +123,8 @@ class GatewayProcessTest {
         assertThat(gateway.sendRequest("PUT", "a:1", "pay 2", 409).toString()).contains("another payload");
         assertThat(gateway.sendRequest("DELETE", "b", "", 404).toString()).contains("idempotency_key=b");
         assertThat(gateway.sendRequest("PUT", "b", "", 400).toString()).contains("payload_bytes=0");
-        assertThat(gateway.sendRequest("PUT", "b", "x".repeat(32_769), 413).toString()).contains("max_payload_bytes=32768");
+        assertThat(gateway.sendRequest("PUT", "b", "x".repeat(32_769), 413).toString())
+                .contains("max_payload_bytes=32768");
         assertThat(gateway.sendRequest("PUT", "a:1", "x".repeat(32_769), 409).toString())
                 .contains("another payload");
         assertThat(gateway.sendRequest("PUT", "a:1;2", "pay 1", 400).toString()).contains("key is invalid");

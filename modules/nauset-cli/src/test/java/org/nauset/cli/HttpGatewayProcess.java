@@ -16,7 +16,8 @@ import java.time.Duration;
 
 /** One {@code nauset gateway serve} process at a time, with its state and output under a directory. */
 final class HttpGatewayProcess implements AutoCloseable {
-    private final HttpClient httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final Path directory;
     private final Path configFile;
     private final String listenAddress;
@@ -35,9 +36,18 @@ final class HttpGatewayProcess implements AutoCloseable {
     void startProcess() throws IOException {
         Path stateDirectory = directory.resolve("state");
         process = CommandResult.createProcessBuilder(
-                        directory.resolve("gateway"), "gateway", "serve", "--config", configFile, "--state-dir", stateDirectory, "--listen", listenAddress)
+                        directory.resolve("gateway"),
+                        "gateway",
+                        "serve",
+                        "--config",
+                        configFile,
+                        "--state-dir",
+                        stateDirectory,
+                        "--listen",
+                        listenAddress)
                 .start();
-        HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz")).build();
+        HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz"))
+                .build();
         for (int attemptIndex = 0;
                 httpClient
                         .sendAsync(probe, HttpResponse.BodyHandlers.discarding())

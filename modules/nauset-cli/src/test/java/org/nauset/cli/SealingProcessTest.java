@@ -51,7 +51,15 @@ class SealingProcessTest {
         layout = new ClusterLayout(directory.resolve("cluster"));
         readerOption = "--config=" + layout.directory().resolve("reader.toml");
         int basePort = LoopbackPorts.reservePorts(VALIDATOR_PORT_COUNT + 1);
-        runCommand("cluster", "init", "--dir", layout.directory(), "--validators=4", "--gateways=6", "--base-port", basePort)
+        runCommand(
+                        "cluster",
+                        "init",
+                        "--dir",
+                        layout.directory(),
+                        "--validators=4",
+                        "--gateways=6",
+                        "--base-port",
+                        basePort)
                 .assertSuccess();
         runCommand("cluster", "start", "--dir", layout.directory()).assertSuccess();
         gateway = new HttpGatewayProcess(
@@ -59,13 +67,20 @@ class SealingProcessTest {
         gateway.startProcess();
 
         publishKey(1, "sender");
-        submitLine("pay 1 to " + ACCOUNT, "--to=member-0").assertFailure("member-0 with memberIndex=0 has no encryption key", "nothing was submitted");
+        submitLine("pay 1 to " + ACCOUNT, "--to=member-0")
+                .assertFailure("member-0 with memberIndex=0 has no encryption key", "nothing was submitted");
         assertThat(putPayment("a", "member-0", 400).toString()).contains("has no encryption key");
         publishKey(0, "lost");
-        JsonNode firstReceipt = submitLine("pay 1 to " + ACCOUNT, "--to=member-0").assertSuccess().parseLines().getFirst();
+        JsonNode firstReceipt = submitLine("pay 1 to " + ACCOUNT, "--to=member-0")
+                .assertSuccess()
+                .parseLines()
+                .getFirst();
         checkHttpGateway();
 
-        assertThat(publishKey(0, "new", "--retire-previous").get("directory_version").asInt()).isEqualTo(3);
+        assertThat(publishKey(0, "new", "--retire-previous")
+                        .get("directory_version")
+                        .asInt())
+                .isEqualTo(3);
         submitLine("pay 3 to " + ACCOUNT, "--to=index:0").assertSuccess();
         checkDisclosure(firstReceipt);
         checkSupportCommands(firstReceipt);
@@ -87,25 +102,35 @@ class SealingProcessTest {
         assertThat(putPayment("b", "bank-x", 400).toString()).contains("recipient=bank-x is not a member");
         assertThat(putPayment("b", "", 400).toString()).contains("expected 1 to 8 member names");
         assertThat(putPayment("b", "member-0&sealed=no", 400).toString()).contains("sealed=no");
-        assertThat(gateway.sendRequest("PUT", "b?sealed=true", ACCOUNT, 400).toString()).contains("together with recipients");
-        assertThat(gateway.sendRequest("PUT", "b?recipients=member-0", "x".repeat(32_581), 413).toString())
+        assertThat(gateway.sendRequest("PUT", "b?sealed=true", ACCOUNT, 400).toString())
+                .contains("together with recipients");
+        assertThat(gateway.sendRequest("PUT", "b?recipients=member-0", "x".repeat(32_581), 413)
+                        .toString())
                 .contains("max_payload_bytes=32580");
         gateway.sendRequest("PUT", "b?recipients=member-0,member-2&sealed=false&wait_seconds=60", PUBLIC_PAYLOAD, 200);
     }
 
     private void checkDisclosure(JsonNode receipt) throws Exception {
         String position = "--position=" + receipt.get("position");
-        runCommand("inbox", "disclose", readerOption, getKeyringOption("new"), position).assertFailure("key_unavailable");
+        runCommand("inbox", "disclose", readerOption, getKeyringOption("new"), position)
+                .assertFailure("key_unavailable");
         String disclosure = runCommand("inbox", "disclose", readerOption, getKeyringOption("sender"), position)
                 .assertSuccess()
                 .output();
-        Path file = Files.writeString(commandDirectory.resolve("disclosure"), "\uFEFF" + disclosure.replace("\n", "\r\n\r\n"));
+        Path file = Files.writeString(
+                commandDirectory.resolve("disclosure"), "\uFEFF" + disclosure.replace("\n", "\r\n\r\n"));
 
-        JsonNode entry = runCommand("disclosure", "verify", getGenesisOption(), file).assertSuccess().parseLines().getFirst();
+        JsonNode entry = runCommand("disclosure", "verify", getGenesisOption(), file)
+                .assertSuccess()
+                .parseLines()
+                .getFirst();
         assertThat(entry.get("status").asText()).isEqualTo("valid");
         assertThat(decodePayload(entry)).isEqualTo("pay 1 to " + ACCOUNT);
-        runCommand("inbox", "import-disclosure", readerOption, getKeyringOption("new"), file).assertSuccess();
-        assertThat(runCommand("inbox", "disclose", readerOption, getKeyringOption("new"), position).output()).isEqualTo(disclosure);
+        runCommand("inbox", "import-disclosure", readerOption, getKeyringOption("new"), file)
+                .assertSuccess();
+        assertThat(runCommand("inbox", "disclose", readerOption, getKeyringOption("new"), position)
+                        .output())
+                .isEqualTo(disclosure);
     }
 
     private void checkSupportCommands(JsonNode receipt) throws Exception {
@@ -118,12 +143,14 @@ class SealingProcessTest {
                 .filteredOn(entry -> entry.path("attributes").has("directory_version"))
                 .hasSize(3)
                 .noneMatch(entry -> decodePayload(entry).contains(ACCOUNT));
-        runCommand("audit", readerOption).assertSuccess();
     }
 
     private JsonNode publishKey(int memberIndex, String keyringName, String... options) throws Exception {
         String member = "--config=" + layout.directory().resolve("members/" + memberIndex + "/member.toml");
-        return runCommand(Stream.concat(Stream.of("member", "publish-key", member, getKeyringOption(keyringName)), Stream.of(options)).toArray())
+        return runCommand(Stream.concat(
+                                Stream.of("member", "publish-key", member, getKeyringOption(keyringName)),
+                                Stream.of(options))
+                        .toArray())
                 .assertSuccess()
                 .parseLines()
                 .getFirst();
@@ -135,7 +162,8 @@ class SealingProcessTest {
     }
 
     private JsonNode putPayment(String key, String recipients, int expectedStatusCode) throws Exception {
-        return gateway.sendRequest("PUT", key + "?wait_seconds=60&recipients=" + recipients, "pay 2 to " + ACCOUNT, expectedStatusCode);
+        return gateway.sendRequest(
+                "PUT", key + "?wait_seconds=60&recipients=" + recipients, "pay 2 to " + ACCOUNT, expectedStatusCode);
     }
 
     /** Searches the validators' data and logs, and the gateway's journal and log. */

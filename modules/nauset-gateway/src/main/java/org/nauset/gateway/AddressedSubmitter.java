@@ -56,8 +56,8 @@ final class AddressedSubmitter {
                     waitingPermits.release();
                     // Even a refusal needs another lookup, because a concurrent retry may have been accepted meanwhile.
                     return addRequest(key, instruction, prepared)
-                            .exceptionallyCompose(
-                                    failure -> CompletableFuture.failedFuture(isUnprepared(failure) ? refusal : failure));
+                            .exceptionallyCompose(failure ->
+                                    CompletableFuture.failedFuture(isUnprepared(failure) ? refusal : failure));
                 })
                 .thenCompose(reply -> reply);
     }

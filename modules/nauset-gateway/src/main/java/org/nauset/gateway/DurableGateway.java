@@ -1,13 +1,9 @@
 package org.nauset.gateway;
 
-import org.nauset.protocol.envelope.Attributes;
-import java.util.Set;
-import org.nauset.client.sealing.Instruction;
-import org.nauset.client.sealing.InstructionSealer;
-import org.nauset.client.sealing.RecipientNames;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -18,6 +14,9 @@ import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.concurrent.GuardedFuture;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.InstructionSealer;
+import org.nauset.client.sealing.RecipientNames;
 import org.nauset.gateway.internal.cluster.NetworkClusterPort;
 import org.nauset.gateway.internal.journal.SqlJournalPort;
 import org.nauset.gateway.internal.port.ClusterPort;
@@ -26,6 +25,7 @@ import org.nauset.gateway.internal.session.InstanceContext;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -139,7 +139,8 @@ public final class DurableGateway implements AutoCloseable {
         if (!isValidDeadline(deadline)) {
             return rejectDeadline(deadline);
         } else if (payloadBytes == 0 || payloadBytes > PAYLOAD_BYTES_LIMIT) {
-            return rejectArgument("payload_bytes=" + payloadBytes + "; expected 1 to " + getMaxPayloadBytes(instruction));
+            return rejectArgument(
+                    "payload_bytes=" + payloadBytes + "; expected 1 to " + getMaxPayloadBytes(instruction));
         } else if (instruction.isSealed() && !credentials.hasPrivateRequestSecret()) {
             return rejectArgument("sealing with a custom SigningKey needs Credentials.withRequestSecret,"
                     + " because the request digest would otherwise let anyone test a guessed payload");
@@ -230,8 +231,8 @@ public final class DurableGateway implements AutoCloseable {
     }
 
     private static CompletableFuture<DurableSubmission> rejectKey() {
-return rejectArgument(
-                    "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
+        return rejectArgument(
+                "the idempotency key is invalid; expected 1 to 255 ASCII letters, digits or characters of ._~:@+=-, except . and ..");
     }
 
     private static CompletableFuture<DurableSubmission> rejectArgument(String message) {

@@ -5,6 +5,7 @@ public final class KeyConflictException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public KeyConflictException(String key) {
-        super("idempotency_key=" + key + " was first submitted with another payload, other recipients or another sealing mode");
+        super("idempotency_key=" + key
+                + " was first submitted with another payload, other recipients or another sealing mode");
     }
 }

@@ -54,7 +54,9 @@ class SealedInstructionTest extends GatewayFixture {
         keyrings.publishKey(2, false);
 
         assertThat(waitForOutcome(openActiveGateway("b").submit("k", SEALED))).isEqualTo(outcome);
-        assertThat(keyrings.openInstructions(2)).extracting(OpenedPayload::plaintext).containsExactly(PAYMENT);
+        assertThat(keyrings.openInstructions(2))
+                .extracting(OpenedPayload::plaintext)
+                .containsExactly(PAYMENT);
     }
 
     @Test
@@ -83,7 +85,9 @@ class SealedInstructionTest extends GatewayFixture {
         assertThat(readJournalFiles()).contains("a public payload").doesNotContain(SECRET_TEXT);
 
         assertThat(waitForOutcome(openActiveGateway("a").find("k")).status()).isEqualTo(Outcome.Status.FINAL);
-        assertThat(keyrings.openInstructions(2)).extracting(OpenedPayload::plaintext).containsOnlyOnce(PAYMENT);
+        assertThat(keyrings.openInstructions(2))
+                .extracting(OpenedPayload::plaintext)
+                .containsOnlyOnce(PAYMENT);
     }
 
     @Test
@@ -119,7 +123,9 @@ class SealedInstructionTest extends GatewayFixture {
     void aPaidKeyIsAnsweredWithoutTheCluster() throws Exception {
         DurableGateway gateway = openActiveGateway("a");
         Outcome outcome = waitForOutcome(gateway.submit("k", SEALED));
-        cluster.getValidators().forEach(validator -> validator.directoryFilter = page -> page.toBuilder().clearCheckpoint().build());
+        cluster.getValidators()
+                .forEach(validator -> validator.directoryFilter =
+                        page -> page.toBuilder().clearCheckpoint().build());
         keyrings.orderKey(1, false);
         waitForOutcome(gateway.submit("public", PAYMENT));
         cluster.getValidators().forEach(FakeValidator::crash);
@@ -137,13 +143,16 @@ class SealedInstructionTest extends GatewayFixture {
         assertThatThrownBy(() -> waitForResult(
                         gateway.submit("k", Instruction.createSealed(Bytes.wrap(new byte[maxBytes + 1]), Set.of(2)))))
                 .hasMessageContainingAll("MALFORMED", "max_payload_bytes=" + maxBytes, "sealing_bytes=188");
-        assertThat(waitForOutcome(gateway.submit("k", Instruction.createSealed(Bytes.wrap(new byte[maxBytes]), Set.of(2)))).status())
+        assertThat(waitForOutcome(gateway.submit(
+                                "k", Instruction.createSealed(Bytes.wrap(new byte[maxBytes]), Set.of(2))))
+                        .status())
                 .isEqualTo(Outcome.Status.FINAL);
     }
 
     @Test
     void sealingIsRefusedWithAPublicRequestSecret() throws Exception {
-        Credentials credentials = Credentials.create(CallerRole.GATEWAY, 0, cluster.getGatewayCredentials(0).getKey());
+        Credentials credentials = Credentials.create(
+                CallerRole.GATEWAY, 0, cluster.getGatewayCredentials(0).getKey());
         DurableGateway gateway = openGateway(getJournal("a"), credentials);
         assertThatThrownBy(() -> waitForResult(gateway.submit("k", SEALED))).hasMessageContaining("withRequestSecret");
     }

@@ -63,8 +63,13 @@ public final class ReceiptCommand {
             }
             if (payloadDigest != null && !leaf.payloadDigest().equals(payloadDigest)) {
                 throw new MalformedException("it has kind=%s and payload_digest=%s; expected that of %s%s"
-                        .formatted(kindName, leaf.payloadDigest().toHex(), payloadFile,
-                        leaf.attributes().isSealed() ? "; the entry is sealed, so only `nauset disclosure verify` proves its plaintext" : ""));
+                        .formatted(
+                                kindName,
+                                leaf.payloadDigest().toHex(),
+                                payloadFile,
+                                leaf.attributes().isSealed()
+                                        ? "; the entry is sealed, so only `nauset disclosure verify` proves its plaintext"
+                                        : ""));
             }
         });
         StandardOutput.printLine(new ResultLine(verifiedCount));

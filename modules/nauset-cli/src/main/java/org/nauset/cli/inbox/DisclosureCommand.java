@@ -35,7 +35,8 @@ public final class DisclosureCommand {
 
     @Command(
             name = "verify",
-            description = "Prints each disclosed entry as its parties read it. Fails at the first line that proves nothing.")
+            description =
+                    "Prints each disclosed entry as its parties read it. Fails at the first line that proves nothing.")
     void verifyDisclosures(
             @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
                     Path genesisFile,
@@ -45,7 +46,8 @@ public final class DisclosureCommand {
         try (StandardOutput output = new StandardOutput()) {
             LineFiles.verifyLines(file, DisclosureJson.MAX_LINE_LENGTH, "disclosure", json -> {
                 Disclosure disclosure = DisclosureJson.verifyLine(json, verifier);
-                OpenedPayload opened = disclosure.openPayload(verifier.getSigningContext().clusterId());
+                OpenedPayload opened =
+                        disclosure.openPayload(verifier.getSigningContext().clusterId());
                 EntryLeaf leaf = disclosure.receipt().leaf();
                 output.writeJsonLine(new DisclosedLine(
                         leaf.position(),

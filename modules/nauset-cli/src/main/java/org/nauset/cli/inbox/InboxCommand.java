@@ -19,7 +19,6 @@ import org.nauset.client.sealing.DisclosureJson;
 import org.nauset.client.sealing.Disclosures;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.sealing.Keyring;
 import picocli.CommandLine.Command;
@@ -28,7 +27,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code nauset inbox}. */
-@Command(name = "inbox", description = "Reads the instructions that name the member as a recipient, and discloses sealed ones.")
+@Command(
+        name = "inbox",
+        description = "Reads the instructions that name the member as a recipient, and discloses sealed ones.")
 public final class InboxCommand {
     record ImportLine(long importedCount) {}
 
@@ -39,11 +40,7 @@ public final class InboxCommand {
             description = "Prints verified entries with their plaintext as JSON lines, and waits for future ones.")
     void printEntries(
             @Mixin ConfigOption configOption,
-            @Option(
-                            names = "--keyring",
-                            required = true,
-                            paramLabel = "DIR",
-                            description = KEYRING_DESCRIPTION)
+            @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
                     Path keyringDirectory,
             @Option(names = "--from", required = true, paramLabel = "N", description = "The first ordinal.")
                     long fromOrdinal,
@@ -64,7 +61,8 @@ public final class InboxCommand {
 
     @Command(
             name = "disclose",
-            description = "Prints a disclosure, with which anyone can read and verify a sealed entry. Needs a reader's key.")
+            description =
+                    "Prints a disclosure, with which anyone can read and verify a sealed entry. Needs a reader's key.")
     void discloseEntries(
             @Mixin ConfigOption configOption,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
@@ -93,7 +91,8 @@ public final class InboxCommand {
 
     @Command(
             name = "import-disclosure",
-            description = "Verifies disclosures, and stores their seeds, so that the member reads entries whose key it has lost.")
+            description =
+                    "Verifies disclosures, and stores their seeds, so that the member reads entries whose key it has lost.")
     void importDisclosures(
             @Mixin ConfigOption configOption,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)

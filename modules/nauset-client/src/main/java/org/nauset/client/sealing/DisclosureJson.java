@@ -49,7 +49,10 @@ public final class DisclosureJson {
                         .map(encoded -> ByteReader.decode(encoded, KeyPublication::read))
                         .toList()),
                 line.seed());
-        if (!disclosure.directory().getDigest().equals(disclosure.receipt().checkpoint().header().directoryDigest())) {
+        if (!disclosure
+                .directory()
+                .getDigest()
+                .equals(disclosure.receipt().checkpoint().header().directoryDigest())) {
             throw new MalformedException("the directory does not have the digest in the receipt's checkpoint");
         }
         disclosure.openPayload(verifier.getSigningContext().clusterId());

@@ -1,7 +1,6 @@
 package org.nauset.client.sealing;
 
 import io.grpc.ClientCall;
-import org.nauset.protocol.grpc.SubmitResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.SubmitRequest;
+import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.Keyring;
 import org.nauset.protocol.version.ProtocolRules;
@@ -166,7 +166,8 @@ public final class KeyPublisher {
     }
 
     /** Completes if the validator refuses or skips envelope. It reports no acceptance. */
-    private static CompletableFuture<ClientException> submitEnvelope(ValidatorConnection connection, Envelope envelope) {
+    private static CompletableFuture<ClientException> submitEnvelope(
+            ValidatorConnection connection, Envelope envelope) {
         CompletableFuture<ClientException> rejection = new CompletableFuture<>();
         ClientCall<SubmitRequest, SubmitResponse> call = connection.startStream(
                 NausetGrpc.getSubmitMethod(),

@@ -1,13 +1,13 @@
 package org.nauset.client.fake;
 
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.envelope.KeyPublication;
 import java.nio.file.Path;
 import java.util.List;
 import org.nauset.client.ClientContext;
 import org.nauset.client.sealing.KeyPublisher;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.Keyring;
 import org.nauset.protocol.sealing.OpenedPayload;

@@ -17,23 +17,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
-import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.DirectoryDigest;
-import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.sealing.KeyDirectory;
 
 /** Validator 0 is the first that a client of member 0 asks. */
 class KeyDirectoryClientTest extends SealingFixture {
-    private static final KeyPublication FORGED_KEY = new KeyPublication(2, Bytes.parseHex("09" + "00".repeat(31)), false);
+    private static final KeyPublication FORGED_KEY =
+            new KeyPublication(2, Bytes.parseHex("09" + "00".repeat(31)), false);
 
     enum Lie {
         APPENDED_KEY,
@@ -49,7 +49,9 @@ class KeyDirectoryClientTest extends SealingFixture {
     void aLyingValidatorCannotChangeTheDirectory(Lie lie) {
         cluster.getValidator(0).directoryFilter = page -> alterPage(page, lie);
 
-        KeyDirectory fetched = getClient().fetchCurrentDirectory(cluster.getGatewayCredentials(0)).join();
+        KeyDirectory fetched = getClient()
+                .fetchCurrentDirectory(cluster.getGatewayCredentials(0))
+                .join();
         assertThat(fetched.getPublications())
                 .extracting(KeyPublication::publicKey)
                 .containsExactly(
@@ -73,10 +75,15 @@ class KeyDirectoryClientTest extends SealingFixture {
     void pagesAreJoinedAndASilentValidatorIsSkipped() {
         cluster.getValidator(0).setBehavior(Behavior.SILENT);
         setFilters(page -> page.toBuilder()
-                .setPublications(page.getPublications().substring(0, Math.min(35, page.getPublications().size())))
+                .setPublications(page.getPublications()
+                        .substring(0, Math.min(35, page.getPublications().size())))
                 .build());
 
-        assertThat(getClient().fetchVersion(cluster.getReaderCredentials(), 2).join().getVersion()).isEqualTo(2);
+        assertThat(getClient()
+                        .fetchVersion(cluster.getReaderCredentials(), 2)
+                        .join()
+                        .getVersion())
+                .isEqualTo(2);
     }
 
     @Test
@@ -111,7 +118,8 @@ class KeyDirectoryClientTest extends SealingFixture {
         CompletableFuture<KeyDirectory> running = getClient().fetchVersion(cluster.getReaderCredentials(), 1);
         cluster.getContext().close();
 
-        for (CompletableFuture<KeyDirectory> fetch : List.of(running, getClient().fetchVersion(cluster.getReaderCredentials(), 1))) {
+        for (CompletableFuture<KeyDirectory> fetch :
+                List.of(running, getClient().fetchVersion(cluster.getReaderCredentials(), 1))) {
             assertThatThrownBy(() -> ClientException.joinCall(fetch)).hasMessageContaining("UNAVAILABLE");
         }
     }
@@ -124,7 +132,8 @@ class KeyDirectoryClientTest extends SealingFixture {
             assertThatThrownBy(() -> resolveRecipients(list)).hasMessageContaining("expected 1 to 8 member names");
         }
         for (String list : List.of("bank-x", "3", "index:-1", "index:9999")) {
-            assertThatThrownBy(() -> resolveRecipients(list)).hasMessageContaining("recipient=" + list + " is not a member");
+            assertThatThrownBy(() -> resolveRecipients(list))
+                    .hasMessageContaining("recipient=" + list + " is not a member");
         }
     }
 
@@ -147,9 +156,13 @@ class KeyDirectoryClientTest extends SealingFixture {
                 .setPublications(page.getPublications().concat(ApiMessages.toByteString(FORGED_KEY.encode())));
         return (switch (lie) {
                     case APPENDED_KEY -> appended;
-                    case APPENDED_KEY_WITH_FORGED_HEADER -> appended.setCheckpoint(ApiMessages.toByteString(forgeCheckpoint(page)));
+                    case APPENDED_KEY_WITH_FORGED_HEADER ->
+                        appended.setCheckpoint(ApiMessages.toByteString(forgeCheckpoint(page)));
                     case OMITTED_KEY -> page.toBuilder().setVersion(1);
-                    case TRUNCATED_KEY -> page.toBuilder().setPublications(ApiMessages.toByteString(FORGED_KEY.encode().slice(0, 34)));
+                    case TRUNCATED_KEY ->
+                        page.toBuilder()
+                                .setPublications(ApiMessages.toByteString(
+                                        FORGED_KEY.encode().slice(0, 34)));
                     case ENDLESS_PAGES -> appended.setVersion(256);
                     case HUGE_VERSION -> appended.setVersion(-1);
                 })

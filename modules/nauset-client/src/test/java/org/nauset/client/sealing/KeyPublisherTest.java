@@ -38,10 +38,13 @@ class KeyPublisherTest extends SealingFixture {
 
     @Test
     void aNamedKeyIsSafeToRepeatAndNeverReturnsAfterItsReplacement() {
-        Bytes firstKey = publisher.publishKey(keyring, false, TIMEOUT).publication().publicKey();
-        assertThat(publisher.publishKey(keyring, firstKey, false, TIMEOUT).directoryVersion()).isEqualTo(3);
+        Bytes firstKey =
+                publisher.publishKey(keyring, false, TIMEOUT).publication().publicKey();
+        assertThat(publisher.publishKey(keyring, firstKey, false, TIMEOUT).directoryVersion())
+                .isEqualTo(3);
 
-        Bytes secondKey = publisher.publishKey(keyring, false, TIMEOUT).publication().publicKey();
+        Bytes secondKey =
+                publisher.publishKey(keyring, false, TIMEOUT).publication().publicKey();
         assertThat(keyring.listPublicKeys()).containsExactlyInAnyOrder(firstKey, secondKey);
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(publisher.publishKey(keyring, secondKey, true, TIMEOUT))
@@ -66,13 +69,17 @@ class KeyPublisherTest extends SealingFixture {
     void reportsThatAConcurrentPublicationHasWon() {
         KeyPublication other = new KeyPublication(1, keyrings.openKeyring(3).createKey(), false);
         Envelope envelope = Envelope.signKeyPublication(
-                cluster.getContext().getSigningContext(), cluster.getMemberCredentials(1).getKey(), 0, other);
+                cluster.getContext().getSigningContext(),
+                cluster.getMemberCredentials(1).getKey(),
+                0,
+                other);
         AtomicBoolean isOrdered = new AtomicBoolean();
-        cluster.getValidators().forEach(validator -> validator.envelopeListener = received -> {
-            if (!isOrdered.getAndSet(true)) {
-                cluster.orderEnvelope(envelope);
-            }
-        });
+        cluster.getValidators()
+                .forEach(validator -> validator.envelopeListener = received -> {
+                    if (!isOrdered.getAndSet(true)) {
+                        cluster.orderEnvelope(envelope);
+                    }
+                });
 
         assertThatThrownBy(() -> publisher.publishKey(keyring, false, TIMEOUT))
                 .hasMessageContainingAll("became final first", other.publicKey().toHex());

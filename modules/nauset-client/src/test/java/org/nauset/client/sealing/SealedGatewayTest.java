@@ -30,8 +30,12 @@ class SealedGatewayTest extends SealingFixture {
         Outcome unsealed = waitForOutcome(gateway.submit(Instruction.createUnsealed(PAYMENT, Set.of(3, 1))));
 
         assertThat(unsealed.receipt().leaf().attributes().getRecipients()).containsExactly(1, 3);
-        assertThat(keyrings.openInstructions(0)).extracting(OpenedPayload::plaintext).containsExactly(PAYMENT, PAYMENT);
-        assertThat(keyrings.openInstructions(2)).extracting(OpenedPayload::plaintext).containsExactly(PAYMENT, PAYMENT);
+        assertThat(keyrings.openInstructions(0))
+                .extracting(OpenedPayload::plaintext)
+                .containsExactly(PAYMENT, PAYMENT);
+        assertThat(keyrings.openInstructions(2))
+                .extracting(OpenedPayload::plaintext)
+                .containsExactly(PAYMENT, PAYMENT);
         assertThat(keyrings.openInstructions(1))
                 .extracting(OpenedPayload::status)
                 .containsExactly(PayloadStatus.KEY_UNAVAILABLE, PayloadStatus.VALID);
@@ -39,7 +43,8 @@ class SealedGatewayTest extends SealingFixture {
 
     @Test
     void aSealedInstructionKeepsItsDeadline() {
-        assertThat(waitForOutcome(cluster.openGateway(0).submit(SEALED.withDeadline(Instant.EPOCH))).status())
+        assertThat(waitForOutcome(cluster.openGateway(0).submit(SEALED.withDeadline(Instant.EPOCH)))
+                        .status())
                 .isEqualTo(Outcome.Status.EXPIRED);
     }
 
@@ -54,12 +59,16 @@ class SealedGatewayTest extends SealingFixture {
                 .hasMessageContainingAll("MALFORMED", "the recipient", "memberIndex=3 has no encryption key");
         assertThatThrownBy(() -> cluster.openGateway(1).submit(SEALED))
                 .hasMessageContainingAll("MALFORMED", "the sender's own member", "memberIndex=1 has no encryption key");
-        assertThatThrownBy(() -> gateway.submit(Instruction.createSealed(Bytes.wrap(new byte[maxBytes + 1]), Set.of(2))))
+        assertThatThrownBy(
+                        () -> gateway.submit(Instruction.createSealed(Bytes.wrap(new byte[maxBytes + 1]), Set.of(2))))
                 .hasMessageContainingAll("MALFORMED", "expected at most " + maxBytes, "sealing adds 188");
         assertThatThrownBy(() -> Instruction.createSealed(PAYMENT, Set.of())).hasMessageContaining("recipientCount=0");
 
-        assertThat(cluster.getValidators()).extracting(FakeValidator::getEnvelopeCount).containsOnly(0);
-        Outcome largest = waitForOutcome(gateway.submit(Instruction.createSealed(Bytes.wrap(new byte[maxBytes]), Set.of(2))));
+        assertThat(cluster.getValidators())
+                .extracting(FakeValidator::getEnvelopeCount)
+                .containsOnly(0);
+        Outcome largest =
+                waitForOutcome(gateway.submit(Instruction.createSealed(Bytes.wrap(new byte[maxBytes]), Set.of(2))));
         assertThat(largest.status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(largest.receipt().leaf().sequence()).isZero();
     }
@@ -70,7 +79,8 @@ class SealedGatewayTest extends SealingFixture {
         waitForOutcome(gateway.submit(SEALED));
         keyrings.orderKey(3, false);
 
-        assertThat(waitForOutcome(gateway.submit(Instruction.createSealed(PAYMENT, Set.of(3)))).status())
+        assertThat(waitForOutcome(gateway.submit(Instruction.createSealed(PAYMENT, Set.of(3))))
+                        .status())
                 .isEqualTo(Outcome.Status.FINAL);
     }
 
@@ -79,12 +89,14 @@ class SealedGatewayTest extends SealingFixture {
         Gateway gateway = cluster.openGateway(0);
         PreparedInstruction forFirstKey = gateway.sealInstruction(SEALED);
         keyrings.orderKey(2, false);
-        assertThat(waitForOutcome(gateway.submit(forFirstKey, sequence -> {})).status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(waitForOutcome(gateway.submit(forFirstKey, sequence -> {})).status())
+                .isEqualTo(Outcome.Status.FINAL);
 
         PreparedInstruction forSecondKey = gateway.sealInstruction(SEALED);
         assertThat(forSecondKey.attributes().getDirectoryVersion()).isEqualTo(3);
         keyrings.orderKey(2, true);
-        assertThat(waitForOutcome(gateway.submit(forSecondKey, sequence -> {})).status()).isEqualTo(Outcome.Status.UNDELIVERABLE);
+        assertThat(waitForOutcome(gateway.submit(forSecondKey, sequence -> {})).status())
+                .isEqualTo(Outcome.Status.UNDELIVERABLE);
         assertThat(waitForOutcome(gateway.submit(SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
     }
 
@@ -96,23 +108,31 @@ class SealedGatewayTest extends SealingFixture {
         first.close();
         PreparedInstruction saved = PreparedInstruction.decode(prepared.encode());
 
-        GatewayStart start = new GatewayStart(0, 2, Map.of(), Set.of()).withResentInstructions(Map.of(0L, saved, 1L, saved));
+        GatewayStart start =
+                new GatewayStart(0, 2, Map.of(), Set.of()).withResentInstructions(Map.of(0L, saved, 1L, saved));
         Gateway second = cluster.openGateway(0, GatewaySettings.DEFAULTS, start, receipt -> {});
         FakeCluster.assertAllFinal(second.getResumedSubmissions());
         assertThat(waitForOutcome(second.submit(0, saved))).isEqualTo(outcome);
-        assertThat(waitForOutcome(second.submit(0, second.sealInstruction(SEALED))).status()).isEqualTo(Outcome.Status.CONFLICT);
-        assertThatThrownBy(() -> cluster.openGateway(1).submit(0, saved)).hasMessageContaining("was prepared for gatewayId=");
+        assertThat(waitForOutcome(second.submit(0, second.sealInstruction(SEALED)))
+                        .status())
+                .isEqualTo(Outcome.Status.CONFLICT);
+        assertThatThrownBy(() -> cluster.openGateway(1).submit(0, saved))
+                .hasMessageContaining("was prepared for gatewayId=");
     }
 
     @Test
     void aCallbackGetsUnavailableInsteadOfWaiting() {
         Gateway gateway = cluster.openGateway(0);
-        assertThatThrownBy(() -> ClientException.joinCall(
-                        CompletableFuture.supplyAsync(() -> gateway.submit(SEALED), cluster.getContext().selectEventLoop())))
+        assertThatThrownBy(() -> ClientException.joinCall(CompletableFuture.supplyAsync(
+                        () -> gateway.submit(SEALED), cluster.getContext().selectEventLoop())))
                 .hasMessageContainingAll("UNAVAILABLE", "submit again");
 
         gateway.waitForKeyDirectory().join();
-        assertThat(waitForOutcome(CompletableFuture.supplyAsync(() -> gateway.submit(SEALED), cluster.getContext().selectEventLoop()).join()).status())
+        assertThat(waitForOutcome(CompletableFuture.supplyAsync(
+                                        () -> gateway.submit(SEALED),
+                                        cluster.getContext().selectEventLoop())
+                                .join())
+                        .status())
                 .isEqualTo(Outcome.Status.FINAL);
     }
 

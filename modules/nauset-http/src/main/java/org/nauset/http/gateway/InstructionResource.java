@@ -1,6 +1,5 @@
 package org.nauset.http.gateway;
 
-import org.nauset.client.sealing.Instruction;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.net.URI;
 import java.time.DateTimeException;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.receipt.ReceiptJson;
+import org.nauset.client.sealing.Instruction;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableSubmission;
@@ -76,7 +76,10 @@ final class InstructionResource implements HttpService.Resource {
         String method = request.getMethod();
         String key = decodeKey(request);
         QueryParameters parameters = new QueryParameters(
-                request, method.equals("PUT") ? List.of("wait_seconds", "deadline", "recipients", "sealed") : List.of("wait_seconds"));
+                request,
+                method.equals("PUT")
+                        ? List.of("wait_seconds", "deadline", "recipients", "sealed")
+                        : List.of("wait_seconds"));
         int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
             case "PUT" -> submitInstruction(key, payload, parameters, body);
@@ -107,9 +110,11 @@ final class InstructionResource implements HttpService.Resource {
         Instant deadline = parseDeadline(parameters.getValue("deadline"));
         String recipientList = parameters.getValue("recipients");
         String sealed = parameters.getValue("sealed");
-        if (sealed != null && (recipientList == null || !List.of("true", "false").contains(sealed))) {
+        if (sealed != null
+                && (recipientList == null || !List.of("true", "false").contains(sealed))) {
             throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400, "sealed=" + sealed + "; expected true or false, together with recipients");
+                    HttpStatus.BAD_REQUEST_400,
+                    "sealed=" + sealed + "; expected true or false, together with recipients");
         }
         if (recipientList == null) {
             return gateway.submit(key, payload, deadline);

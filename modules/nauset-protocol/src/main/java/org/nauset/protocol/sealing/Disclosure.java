@@ -20,8 +20,8 @@ public record Disclosure(Receipt receipt, Bytes payload, KeyDirectory directory,
     public static Disclosure create(
             Digest clusterId, Receipt receipt, Bytes payload, KeyDirectory directory, Keyring keyring) {
         KeyDirectory certifiedDirectory = selectCertifiedPrefix(receipt, directory);
-        PayloadOpener.SeedResult result =
-                PayloadOpener.recoverSeed(readKeyBlock(clusterId, receipt.leaf(), payload), certifiedDirectory, keyring);
+        PayloadOpener.SeedResult result = PayloadOpener.recoverSeed(
+                readKeyBlock(clusterId, receipt.leaf(), payload), certifiedDirectory, keyring);
         byte[] seed = result.seed();
         if (seed == null) {
             throw new MalformedException("the entry at position=%s has status=%s, so %s"
@@ -61,7 +61,8 @@ public record Disclosure(Receipt receipt, Bytes payload, KeyDirectory directory,
     }
 
     private static KeyDirectory selectCertifiedPrefix(Receipt receipt, KeyDirectory directory) {
-        int certifiedVersion = directory.findVersion(receipt.checkpoint().header().directoryDigest());
+        int certifiedVersion =
+                directory.findVersion(receipt.checkpoint().header().directoryDigest());
         if (certifiedVersion < Math.max(0, receipt.leaf().attributes().getDirectoryVersion())) {
             throw new MalformedException("the directory does not have the digest in the receipt's checkpoint");
         }
@@ -78,8 +79,8 @@ public record Disclosure(Receipt receipt, Bytes payload, KeyDirectory directory,
         KeyBlock keyBlock = KeyBlock.read(
                 SealingContext.create(clusterId, leaf.clientId(), leaf.memberIndex(), leaf.attributes()), payload);
         if (keyBlock == null) {
-            throw new MalformedException(
-                    "the entry at position=" + leaf.position() + " has status=invalid, because its payload is truncated");
+            throw new MalformedException("the entry at position=" + leaf.position()
+                    + " has status=invalid, because its payload is truncated");
         }
         return keyBlock;
     }

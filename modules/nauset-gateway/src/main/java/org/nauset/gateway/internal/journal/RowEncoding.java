@@ -1,7 +1,5 @@
 package org.nauset.gateway.internal.journal;
 
-import org.nauset.protocol.envelope.Attributes;
-import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.gateway.internal.port.OutcomeRow;
 import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestDigest;
@@ -10,6 +8,8 @@ import org.nauset.gateway.internal.store.StoredValues;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
 
 /** The content of pending rows and outcomes. A stored format. */
 final class RowEncoding {

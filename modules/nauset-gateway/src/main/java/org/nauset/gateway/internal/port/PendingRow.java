@@ -1,9 +1,9 @@
 package org.nauset.gateway.internal.port;
 
-import org.nauset.protocol.envelope.Attributes;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 
 /**
  * An accepted key whose receipt is not in the journal. Its key digest identifies it.
@@ -23,7 +23,12 @@ public record PendingRow(
         boolean isCancelRequested) {
     /** A row without recipients. */
     public PendingRow(
-            String key, RequestDigest requestDigest, long sequence, Bytes payload, @Nullable Instant deadline, boolean isCancelRequested) {
+            String key,
+            RequestDigest requestDigest,
+            long sequence,
+            Bytes payload,
+            @Nullable Instant deadline,
+            boolean isCancelRequested) {
         this(key, requestDigest, sequence, payload, deadline, Attributes.NONE, isCancelRequested);
     }
 

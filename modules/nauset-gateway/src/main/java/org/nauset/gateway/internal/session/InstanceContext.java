@@ -1,11 +1,11 @@
 package org.nauset.gateway.internal.session;
 
-import org.nauset.gateway.internal.port.PendingRow;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.nauset.gateway.internal.port.ClusterPort;
 import org.nauset.gateway.internal.port.GatewayClock;
 import org.nauset.gateway.internal.port.JournalPort;
+import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.protocol.block.BlockHeader;

@@ -1,6 +1,5 @@
 package org.nauset.gateway.internal.session;
 
-import org.nauset.protocol.genesis.ProtocolParameters;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
+import org.nauset.protocol.genesis.ProtocolParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

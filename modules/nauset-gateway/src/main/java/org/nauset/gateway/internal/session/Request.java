@@ -1,17 +1,17 @@
 package org.nauset.gateway.internal.session;
 
-import org.nauset.protocol.envelope.Attributes;
-import org.nauset.client.sealing.Instruction;
-import org.nauset.client.sealing.PreparedInstruction;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.concurrent.GuardedFuture;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.gateway.DurableSubmission;
 import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -40,7 +40,14 @@ public record Request(
     public static Request create(
             Kind kind, String key, Bytes payload, @Nullable Instant deadline, RequestSecret secret) {
         return new Request(
-                kind, key, secret.computeRequestDigest(key, payload), payload, deadline, Attributes.NONE, payload, new GuardedFuture<>());
+                kind,
+                key,
+                secret.computeRequestDigest(key, payload),
+                payload,
+                deadline,
+                Attributes.NONE,
+                payload,
+                new GuardedFuture<>());
     }
 
     /** The request digest covers the plaintext, so it identifies a retry although that has other ciphertext. */
@@ -59,7 +66,9 @@ public record Request(
                 Attributes.NONE
                         .withRecipients(instruction.recipients())
                         .withDirectoryVersion(
-                                prepared == null ? Attributes.NOT_SEALED : prepared.attributes().getDirectoryVersion()),
+                                prepared == null
+                                        ? Attributes.NOT_SEALED
+                                        : prepared.attributes().getDirectoryVersion()),
                 prepared == null ? null : prepared.payload(),
                 new GuardedFuture<>());
     }

@@ -1,6 +1,5 @@
 package org.nauset.gateway.internal.session;
 
-import org.nauset.protocol.envelope.Attributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +22,7 @@ import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** G4 and G5: the requests of one transaction, in the order of their arrival. */
@@ -67,7 +67,10 @@ final class RequestBatch {
         for (Request request : requests) {
             try {
                 applyRequest(journal, request);
-            } catch (ClientException | AmbiguousKeyException | KeyConflictException | UnpreparedInstructionException refusal) {
+            } catch (ClientException
+                    | AmbiguousKeyException
+                    | KeyConflictException
+                    | UnpreparedInstructionException refusal) {
                 replies.add(() -> request.reply().completeExceptionally(refusal));
             }
         }
@@ -174,7 +177,8 @@ final class RequestBatch {
         } else if (request.submittedPayload().getLength() > context.getMaxPayloadBytes(request.addressing())) {
             int payloadBytes = request.payload().getLength();
             int sealingBytes = request.submittedPayload().getLength() - payloadBytes;
-            replies.add(() -> refuseAfterConfirmation(context, payloadBytes, sealingBytes, request.addressing(), request.reply()));
+            replies.add(() -> refuseAfterConfirmation(
+                    context, payloadBytes, sealingBytes, request.addressing(), request.reply()));
         } else {
             checkCapacity();
             applyToPendingKey(request, records.addPendingKey(request));
@@ -202,7 +206,8 @@ final class RequestBatch {
         }
         boolean isConflict = request.kind() == Request.Kind.SUBMIT
                 && decided.payloadDigest() != null
-                && (!request.addressing().isEmpty() || !decided.payloadDigest().equals(EntryLeaf.computePayloadDigest(request.payload())));
+                && (!request.addressing().isEmpty()
+                        || !decided.payloadDigest().equals(EntryLeaf.computePayloadDigest(request.payload())));
         addReply(
                 request,
                 new DurableSubmission(
@@ -277,10 +282,15 @@ final class RequestBatch {
     /** A caller does not repeat a MALFORMED request, so a quorum must confirm the limit first. The payload is not retained. */
     @SuppressWarnings("FutureReturnValueIgnored") // A confirmation does not fail.
     private static void refuseAfterConfirmation(
-            InstanceContext context, int payloadBytes, int sealingBytes, Attributes addressing, CompletableFuture<DurableSubmission> reply) {
+            InstanceContext context,
+            int payloadBytes,
+            int sealingBytes,
+            Attributes addressing,
+            CompletableFuture<DurableSubmission> reply) {
         context.cluster().confirmCommittee().thenAccept(isConfirmed -> {
             int maxPayloadBytes = context.getMaxPayloadBytes(addressing) - sealingBytes;
-            String violation = "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes + (sealingBytes == 0 ? "" : ", which is lower by sealing_bytes=" + sealingBytes);
+            String violation = "payload_bytes=" + payloadBytes + " exceeds max_payload_bytes=" + maxPayloadBytes
+                    + (sealingBytes == 0 ? "" : ", which is lower by sealing_bytes=" + sealingBytes);
             if (payloadBytes <= maxPayloadBytes) {
                 reply.completeExceptionally(new ClientException(
                         ErrorCode.UNAVAILABLE, "the cluster's limits have changed; submit the key again"));

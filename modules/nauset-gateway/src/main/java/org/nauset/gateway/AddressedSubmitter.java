@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -51,15 +52,18 @@ final class AddressedSubmitter {
                     ErrorCode.OVERLOADED,
                     "request_count=" + MAX_WAITING_COUNT + " are waiting for the members' encryption keys");
         }
-        return sealer.prepareInstruction(instruction)
-                .handle((prepared, refusal) -> {
+        CompletableFuture<PreparedInstruction> preparation = sealer.prepareInstruction(instruction);
+        return preparation
+                .handle((prepared, refusal) -> Optional.ofNullable(prepared))
+                .thenCompose(prepared -> {
                     waitingPermits.release();
                     // Even a refusal needs another lookup, because a concurrent retry may have been accepted meanwhile.
-                    return addRequest(key, instruction, prepared)
-                            .exceptionallyCompose(failure ->
-                                    CompletableFuture.failedFuture(isUnprepared(failure) ? refusal : failure));
+                    return addRequest(key, instruction, prepared.orElse(null));
                 })
-                .thenCompose(reply -> reply);
+                // If the key is still unknown, the preparation's failure is the answer.
+                .exceptionallyCompose(failure -> isUnprepared(failure)
+                        ? preparation.thenCompose(prepared -> CompletableFuture.failedFuture(failure))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<DurableSubmission> addRequest(

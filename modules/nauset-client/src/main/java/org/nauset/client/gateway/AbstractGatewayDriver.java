@@ -1,7 +1,5 @@
 package org.nauset.client.gateway;
 
-import com.google.common.collect.Lists;
-import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What every writer under a gateway key does on its ports: it batches and signs envelopes, runs the router, and closes on a
+ * What every writer under a gateway key does on its ports: it batches envelopes, runs the router, and closes on a
  * conclusive error. A subclass decides what to sign, and what a receipt means. Only the event loop calls a method that is not
  * marked thread-safe.
  */
@@ -163,8 +161,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     final void scheduleFlush() {
         scheduleTask(nextFlushMillis - ports.getMillis(), () -> {
             long nowMillis = ports.getMillis();
-            nextFlushMillis = nowMillis
-                    + Math.max(minFlushIntervalMillis, router.getCongestion().recordFlush(nowMillis));
+            nextFlushMillis = nowMillis + Math.max(minFlushIntervalMillis, router.recordFlush(nowMillis));
             runGuarded(this::flushRequests);
         });
     }
@@ -178,15 +175,15 @@ abstract class AbstractGatewayDriver implements Router.Listener {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles every failure.
+    /** The router signs each envelope once a link has credit for it. */
     final void signBatches() {
-        List<PendingEnvelope> envelopes = batcher.takeEnvelopes();
-        ports.signEnvelopes(List.copyOf(Lists.transform(envelopes, pending -> pending.envelope)))
-                .thenAccept(signed -> routeEnvelopes(envelopes, signed))
-                .exceptionally(failure -> {
-                    closeAfterFailure("signing or sending failed", failure);
-                    return null;
-                });
+        long nowMillis = ports.getMillis();
+        for (PendingEnvelope pending : batcher.takeEnvelopes()) {
+            if (pending.openCount > 0) {
+                router.addEnvelope(pending.envelope, isResumed(pending.envelope), nowMillis);
+            }
+        }
+        handleEvent();
     }
 
     /**
@@ -228,18 +225,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
             close(reason);
         }
         return reason;
-    }
-
-    private void routeEnvelopes(List<PendingEnvelope> envelopes, List<Envelope> signedEnvelopes) {
-        long nowMillis = ports.getMillis();
-        for (int index = 0; index < envelopes.size(); index++) {
-            PendingEnvelope pending = envelopes.get(index);
-            pending.envelope = signedEnvelopes.get(index);
-            if (pending.openCount > 0) {
-                router.addEnvelope(pending.envelope, isResumed(pending.envelope), nowMillis);
-            }
-        }
-        handleEvent();
     }
 
     private void pollEpoch() {

@@ -20,8 +20,8 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 final class EnvelopeBatcher {
     /** An envelope with at least one open instruction. */
     static final class PendingEnvelope {
-        /** Replaced by its signed copy. */
-        Envelope envelope;
+        /** Without a signature. */
+        final Envelope envelope;
         /** The instructions that still depend on it; at 0 it is no longer sent. */
         int openCount;
 

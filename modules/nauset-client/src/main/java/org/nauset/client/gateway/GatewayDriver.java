@@ -110,7 +110,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         startMillis = ports.getMillis();
         reviewMillis = startMillis;
         stallReportMillis = startMillis;
-        inFlightLimit = new InFlightLimit(ports.getCommittee().parameters(), startMillis);
+        inFlightLimit = new InFlightLimit(startMillis);
         sorter = settings.isOrdered() ? new RequestSorter(firstSequence) : null;
         lookups = new ReceiptLookups(ports, this);
     }

@@ -6,7 +6,7 @@ import org.nauset.client.internal.routing.RouterStatistics;
  * A gateway's state, and its counts since it was opened.
  *
  * @param inFlightCount the instructions without an outcome
- * @param inFlightLimit the count at which submit refuses; below the configured maximum only under overload or in an outage
+ * @param inFlightLimit the count at which submit refuses; below the configured maximum only under overload
  * @param resentEnvelopeCount the copies sent after an envelope's first, because of a refusal, a failure or a late receipt
  * @param failoverCount how often the gateway has left its primary validator
  * @param refusedCount the instructions that submit has refused as OVERLOADED

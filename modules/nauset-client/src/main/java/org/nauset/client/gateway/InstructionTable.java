@@ -148,7 +148,12 @@ final class InstructionTable {
 
     /** Returns whether the limit is below the configured one. */
     synchronized boolean updateLimit(InFlightLimit inFlightLimit, Router router, long nowMillis) {
-        limit = Math.min(maxLimit, inFlightLimit.computeLimit(instructions.size(), refusedCount, router, nowMillis));
+        limit = Math.min(
+                maxLimit,
+                Math.min(
+                        router.computeInFlightLimit(nowMillis),
+                        inFlightLimit.computeLimit(
+                                instructions.size(), refusedCount, router.expectsBacklog(nowMillis), nowMillis)));
         return limit < maxLimit;
     }
 

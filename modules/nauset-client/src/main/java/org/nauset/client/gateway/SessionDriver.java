@@ -22,7 +22,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** Runs one {@link SessionChannel} on its ports. */
 final class SessionDriver extends AbstractGatewayDriver {
     private final SessionChannel.Listener listener;
-    private final int inFlightLimit;
+    private final int maxInFlightCount;
     private final long fromOrdinal;
     private final SessionIdPoll sessionIdPoll;
     private final RetainedOrdinalSearch ordinalSearch;
@@ -41,6 +41,7 @@ final class SessionDriver extends AbstractGatewayDriver {
 
     private @Nullable PendingEnvelope openSessionEnvelope;
     private volatile int inFlightCount;
+    private volatile int inFlightLimit;
     private boolean isFlushScheduled;
     private boolean isPaused;
     private boolean isRevoked;
@@ -50,7 +51,8 @@ final class SessionDriver extends AbstractGatewayDriver {
         super(ports, settings, fromOrdinal);
         this.listener = listener;
         this.fromOrdinal = fromOrdinal;
-        inFlightLimit = settings.maxInFlightInstructions();
+        maxInFlightCount = settings.maxInFlightInstructions();
+        inFlightLimit = maxInFlightCount;
         hasReadFromStart = fromOrdinal == 0;
         sessionIdPoll = new SessionIdPoll(ports, listener::handleSessionId, this::handleEvent);
         ordinalSearch = new RetainedOrdinalSearch(ports, this::handleRetainedOrdinal, this::handleEvent);
@@ -165,6 +167,7 @@ final class SessionDriver extends AbstractGatewayDriver {
     @Override
     long runStep(long nowMillis) {
         long dueMillis = isRevoked ? Long.MAX_VALUE : runRouterStep(0);
+        inFlightLimit = Math.min(maxInFlightCount, router.computeInFlightLimit(nowMillis));
         dueMillis = Math.min(dueMillis, ordinalSearch.runStep(nowMillis));
         return sessionId.isNone() && !isRevoked ? Math.min(dueMillis, sessionIdPoll.runStep()) : dueMillis;
     }

@@ -21,6 +21,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 
 /** Sixteen validators in simulated time, with one queue for a gateway's envelopes. Other members fill every block. */
@@ -93,7 +94,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
             }
 
             @Override
-            public void sendEnvelopes(List<Envelope> envelopes) {
+            public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
                 envelopes.stream()
                         .filter(envelope -> knownSequences.add(envelope.getFirstSequence()))
                         .forEach(envelope -> queue.add(new QueuedEnvelope(envelope, getMillis())));

@@ -18,6 +18,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 
@@ -225,7 +226,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         }
 
         @Override
-        public void sendEnvelopes(List<Envelope> envelopes) {
+        public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
             envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));
             if (getFault() == Fault.SATURATED || getFault() == Fault.CUT_OFF) {
                 return;

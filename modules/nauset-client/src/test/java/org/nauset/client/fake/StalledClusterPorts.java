@@ -18,6 +18,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -136,7 +137,7 @@ public class StalledClusterPorts implements GatewayPorts {
             }
 
             @Override
-            public void sendEnvelopes(List<Envelope> envelopes) {}
+            public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {}
 
             @Override
             public void startReceipts(long fromOrdinal) {}

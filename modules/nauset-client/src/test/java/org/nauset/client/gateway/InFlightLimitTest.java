@@ -3,14 +3,10 @@ package org.nauset.client.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.nauset.client.fake.StalledClusterPorts;
-import org.nauset.client.internal.routing.Router;
 
 /** The cluster orders 1,000 instructions per second, and no validator reports a backlog. Times are simulated. */
 class InFlightLimitTest {
-    private final StalledClusterPorts ports = new StalledClusterPorts();
-    private final Router router = new Router(ports, false, 0, null);
-    private final InFlightLimit limit = new InFlightLimit(ports.getGenesis().parameters(), 0);
+    private final InFlightLimit limit = new InFlightLimit(0);
     private long nowMillis;
     private int inFlightCount;
     private long refusedCount;
@@ -38,7 +34,7 @@ class InFlightLimitTest {
             for (int stepIndex = 0; stepIndex < 20; stepIndex++) {
                 nowMillis += 100;
                 inFlightCount += 1000;
-                assertThat(limit.computeLimit(inFlightCount, 0, router, nowMillis))
+                assertThat(limit.computeLimit(inFlightCount, 0, false, nowMillis))
                         .isPositive();
             }
             for (int count = 0; count < 4000; count++) {
@@ -47,7 +43,7 @@ class InFlightLimitTest {
             }
         }
 
-        assertThat(limit.computeLimit(inFlightCount, 0, router, nowMillis)).isLessThan(inFlightCount);
+        assertThat(limit.computeLimit(inFlightCount, 0, false, nowMillis)).isLessThan(inFlightCount);
     }
 
     private void offerLoad(int countPerMillisecond, int durationMillis) {
@@ -56,7 +52,7 @@ class InFlightLimitTest {
                 inFlightCount--;
                 limit.recordOutcome(nowMillis);
             }
-            int freeCount = limit.computeLimit(inFlightCount, refusedCount, router, nowMillis) - inFlightCount;
+            int freeCount = limit.computeLimit(inFlightCount, refusedCount, false, nowMillis) - inFlightCount;
             int acceptedCount = Math.max(0, Math.min(countPerMillisecond, freeCount));
             inFlightCount += acceptedCount;
             refusedCount += countPerMillisecond - acceptedCount;

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
 import org.junit.jupiter.api.Test;
-import org.nauset.client.fake.StalledClusterPorts;
-import org.nauset.client.internal.routing.Router;
 
 /**
  * A gateway submits at a constant rate, and the cluster falls to 47% of that rate. Its blocks are not full, and no
@@ -34,9 +32,7 @@ class SlowClusterRefusalTest {
 
     /** From the first block that leaves a backlog above 3 s of receipts to the first refusal. */
     private static long measureRefusalDelayMillis(int blockIntervalMillis) {
-        StalledClusterPorts ports = new StalledClusterPorts();
-        Router router = new Router(ports, false, 0, null);
-        InFlightLimit limit = new InFlightLimit(ports.getGenesis().parameters(), 0);
+        InFlightLimit limit = new InFlightLimit(0);
         int blockReceiptCount = RECEIPTS_PER_STEP * blockIntervalMillis / STEP_MILLIS;
         int excessiveCount = (int) Math.ceil(3000.0 / blockIntervalMillis) * blockReceiptCount;
         long excessStartMillis = END_MILLIS;
@@ -53,7 +49,7 @@ class SlowClusterRefusalTest {
                 excessStartMillis = Math.min(excessStartMillis, nowMillis);
             }
             inFlightCount += SUBMISSIONS_PER_STEP;
-            if (limit.computeLimit(inFlightCount, 0, router, nowMillis) < inFlightCount) {
+            if (limit.computeLimit(inFlightCount, 0, false, nowMillis) < inFlightCount) {
                 Preconditions.checkState(nowMillis >= excessStartMillis, "early refusal at nowMillis=%s", nowMillis);
                 return nowMillis - excessStartMillis;
             }

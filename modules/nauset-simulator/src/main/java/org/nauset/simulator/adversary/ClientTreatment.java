@@ -1,5 +1,7 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.grpc.Credit;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,24 @@ public final class ClientTreatment {
                         .setLowestOpenSequence(envelope.getFirstSequence() + SEQUENCE_EXCESS)
                         .setSessionNumber(envelope.getSessionId().number() + 1)
                         .build();
+    }
+
+    /** A censor attracts envelopes with unlimited credit. A liar with false responses claims an overload, and grants nothing. */
+    public Credit falsifyCredit(Credit credit) {
+        if (Stream.of(
+                        FaultAction.CENSOR,
+                        FaultAction.CENSOR_GATEWAYS,
+                        FaultAction.CENSOR_SEQUENCES,
+                        FaultAction.FALSE_REFUSAL)
+                .anyMatch(isActive)) {
+            return Credit.newBuilder()
+                    .setLimit(Long.MAX_VALUE)
+                    .setSupply(Credit.Supply.STANDING)
+                    .build();
+        }
+        return falsifiesResponses()
+                ? Credit.newBuilder().setSupply(Credit.Supply.OVERLOADED).build()
+                : credit;
     }
 
     /** Returns whether no receipt or entry is sent, while the calls stay open. */

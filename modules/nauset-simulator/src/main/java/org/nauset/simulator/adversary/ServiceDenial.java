@@ -17,7 +17,7 @@ import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 
-/** Drops and refuses submitted envelopes, and withholds receipts and entries, as a {@link ClientTreatment} decides. */
+/** Drops and refuses submitted envelopes, falsifies credit, and withholds receipts and entries, as a {@link ClientTreatment} decides. */
 record ServiceDenial(ClientTreatment treatment) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -60,8 +60,17 @@ record ServiceDenial(ClientTreatment treatment) implements ServerInterceptor {
                 hasWithheldMessage = true;
             } else if (!isClosed) {
                 sendHeaders(new Metadata());
-                super.sendMessage(response);
+                super.sendMessage(falsifyCredit(response));
             }
+        }
+
+        @SuppressWarnings("unchecked") // The result has the type of response.
+        private R falsifyCredit(R response) {
+            return response instanceof SubmitResponse submit && submit.hasCredit()
+                    ? (R) submit.toBuilder()
+                            .setCredit(treatment.falsifyCredit(submit.getCredit()))
+                            .build()
+                    : response;
         }
 
         @Override

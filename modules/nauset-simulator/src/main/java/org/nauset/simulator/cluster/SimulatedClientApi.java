@@ -1,6 +1,8 @@
 package org.nauset.simulator.cluster;
 
+import org.nauset.validator.submission.CreditAllocator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,11 @@ record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
         return process == null || process.findStatus() == null
                 ? null
                 : process.getRegistry().findClient(clientId);
+    }
+
+    @Override
+    public CreditAllocator getCredit() {
+        return Objects.requireNonNull(validator.findProcess()).getCredit();
     }
 
     @Override

@@ -46,6 +46,7 @@ import org.nauset.simulator.network.NetworkEndpoint;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EnvelopeChecks;
 import org.nauset.validator.submission.AdmissionResult;
+import org.nauset.validator.submission.CreditAllocator;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.nauset.validator.submission.SubmissionStatistics;
@@ -114,6 +115,10 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     public SubmissionStatistics getQueueStatistics() {
         return queue.getStatistics();
+    }
+
+    CreditAllocator getCredit() {
+        return queue.getCredit();
     }
 
     /** Only after the first step. Read blocks within {@link #runAction}. */

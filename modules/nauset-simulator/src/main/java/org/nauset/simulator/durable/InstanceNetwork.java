@@ -15,6 +15,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -120,8 +121,8 @@ final class InstanceNetwork implements GatewayPorts {
         }
 
         @Override
-        public void sendEnvelopes(List<Envelope> envelopes) {
-            transfer(Loss.ENVELOPES, () -> inner.sendEnvelopes(envelopes));
+        public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
+            transfer(Loss.ENVELOPES, () -> inner.sendEnvelopes(envelopes, creditRequest));
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.nauset.simulator.workload;
 
+import org.nauset.validator.submission.CreditAllocator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -33,6 +34,9 @@ public interface ClientApi {
     /** Null if the running process does not know the client. */
     @Nullable
     ClientRecord findClient(Digest clientId);
+
+    /** That of the running process. */
+    CreditAllocator getCredit();
 
     /** Does nothing while the validator is down or paused. rejectionHandler gets refusals at once, and skips later. */
     void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ApiError> rejectionHandler);

@@ -2,6 +2,7 @@ package org.nauset.simulator.workload;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,6 +21,8 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -48,6 +51,9 @@ final class SimulatedConnection implements GatewayConnection {
     private final Queue<Runnable> unreadRequests = new ArrayDeque<>();
 
     private @Nullable ReceiptStream receiptStream;
+    /** Null before the first Submit request. */
+    private @Nullable SimulatedCredit credit;
+
     private boolean isWakeScheduled;
     private boolean isClosed;
 
@@ -85,6 +91,9 @@ final class SimulatedConnection implements GatewayConnection {
                     ? null
                     : ClientState.fromRecord(client)
                             .createStatus()
+                            .setInitialCredit(validator
+                                    .getCredit()
+                                    .getInitialLimit(ports.getIdentity().memberIndex()))
                             .setLowestOpenSequence(client.getLowestOpenSequence() + excess)
                             .setNextOrdinal(client.getNextOrdinal() + excess)
                             .build();
@@ -127,7 +136,7 @@ final class SimulatedConnection implements GatewayConnection {
     }
 
     @Override
-    public void sendEnvelopes(List<Envelope> envelopes) {
+    public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
         ports.context.traceEvent(() -> "v" + validatorIndex + " <- gateway " + ports.clientId + " sequences="
                 + envelopes.stream().map(Envelope::getFirstSequence).toList());
         if (isHostile) {
@@ -142,6 +151,13 @@ final class SimulatedConnection implements GatewayConnection {
                 }
             }
             validator.submitEnvelopes(envelopes, this::sendRejection);
+            if (credit == null && !isClosed) {
+                credit = new SimulatedCredit(
+                        validator.getCredit(), ports.getIdentity().memberIndex(), this::sendCredit);
+            }
+            if (credit != null) {
+                credit.recordRequest(envelopes, creditRequest);
+            }
         });
     }
 
@@ -174,6 +190,10 @@ final class SimulatedConnection implements GatewayConnection {
         isClosed = true;
         receiptStream = null;
         ports.connections.remove(this);
+        if (credit != null) {
+            credit.closeAccount();
+            credit = null;
+        }
     }
 
     /** Makes the validator look for new receipts soon. */
@@ -194,8 +214,11 @@ final class SimulatedConnection implements GatewayConnection {
         } else if (validator.isPaused() || validator.findStatus() == null) {
             wakeValidator();
         } else {
-            while (!unreadRequests.isEmpty()) {
+            while (!unreadRequests.isEmpty() && (credit == null || !credit.isOverdrawn())) {
                 unreadRequests.remove().run();
+            }
+            if (!unreadRequests.isEmpty()) {
+                wakeValidator();
             }
             if (receiptStream != null && !isHostile) {
                 sendReceipts(receiptStream);
@@ -249,6 +272,16 @@ final class SimulatedConnection implements GatewayConnection {
                 .addResults(ApiMessages.createRejection(envelope, EnvelopeResult.Disposition.REFUSED, error))
                 .build();
         sendToGateway(() -> listener.handleResponse(response));
+    }
+
+    private void sendCredit(Credit trueCredit) {
+        ClientTreatment treatment = validator.findTreatment();
+        Credit sent = treatment == null ? trueCredit : treatment.falsifyCredit(trueCredit);
+        ports.context
+                .coverage()
+                .incrementCount("credit_" + sent.getSupply().name().toLowerCase(Locale.ROOT));
+        sendToGateway(() -> listener.handleResponse(
+                SubmitResponse.newBuilder().setCredit(sent).build()));
     }
 
     private void sendFailure(ErrorCode code) {

@@ -204,7 +204,7 @@ class GatewayRoutingTest {
 
     /** If all gateways start during the incident, their applications supply the numbers. */
     private static Summary runScenario(Incident incident, Network network) {
-        return runScenario(new ModelScenario(incident, network, 64, SCALE, false, true, 1, incident.startsGateways()));
+        return runScenario(createScenario(incident, network).withSuppliedSequences());
     }
 
     private static ModelScenario createScenario(Incident incident, Network network) {

@@ -122,8 +122,8 @@ class LatencyPromiseTest {
     /** As in {@link GatewayRoutingTest}, the applications supply the numbers if all gateways start during the incident. */
     private static ModelScenario createScenario(
             Incident incident, Network network, int validatorCount, boolean skipsDuplicates) {
-        return new ModelScenario(
-                incident, network, validatorCount, SCALE, false, skipsDuplicates, 1, incident.startsGateways());
+        return new ModelScenario(incident, network, validatorCount, SCALE, false, skipsDuplicates, 1)
+                .withSuppliedSequences();
     }
 
     private static Summary runScenario(Incident incident) {

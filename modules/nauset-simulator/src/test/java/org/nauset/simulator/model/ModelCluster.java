@@ -1,5 +1,9 @@
 package org.nauset.simulator.model;
 
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.api.CreditCost;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import java.util.stream.IntStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -57,12 +61,13 @@ final class ModelCluster {
             .limit(ModelScenario.END_MILLIS + DRAIN_MILLIS)
             .collect(Collectors.toCollection(ArrayList::new));
 
-    private final ListMultimap<Integer, ModelValidator.Copy> copiesByHeight = ArrayListMultimap.create();
-    private final ListMultimap<Integer, LongConsumer> proofHandlersByHeight = ArrayListMultimap.create();
+    private final ListMultimap<Integer, ModelValidator.Unit> unitsByHeight = ArrayListMultimap.create();
+    private final Map<Digest, ModelGateway> gatewaysById = new HashMap<>();
     private final Map<Integer, Long> timestampsByHeight = new HashMap<>();
     private int nowMillis;
     private int round;
     private long roundStartMillis;
+    private long roundInstructionCount;
 
     private ModelCluster(ModelScenario scenario) {
         this.scenario = scenario;
@@ -73,6 +78,8 @@ final class ModelCluster {
             validators.add(new ModelValidator(this, index));
         }
         load = new ModelLoad(this);
+        load.getGateways()
+                .forEach(gateway -> gatewaysById.put(gateway.getIdentity().computeId(), gateway));
     }
 
     static ModelMeasurements.Summary runScenario(ModelScenario scenario) {
@@ -81,6 +88,10 @@ final class ModelCluster {
 
     long getMillis() {
         return nowMillis;
+    }
+
+    ModelGateway getGateway(Envelope envelope) {
+        return gatewaysById.get(envelope.getClientId());
     }
 
     int getRound() {
@@ -116,7 +127,16 @@ final class ModelCluster {
 
     private void startIncident() {
         measurements.resetCounts();
-        Incident incident = scenario.incident();
+        startFault(scenario.incident());
+        startFault(scenario.variation().secondIncident());
+        IntStream.range(0, validators.size())
+                .filter(scenario::hoardsCredit)
+                .forEach(memberIndex ->
+                        validators.forEach(validator -> validator.getAdmission().startHoarding(memberIndex)));
+        load.startIncident();
+    }
+
+    private void startFault(Incident incident) {
         int faultBound = genesis.getFaultBound();
         List<Incident> behaviors = List.copyOf(EnumSet.range(Incident.KILL, Incident.FORGED_COPY));
         ModelScenario.Network network = scenario.network();
@@ -151,7 +171,6 @@ final class ModelCluster {
         if (incident == Incident.MIXED_AFTER_STALL) {
             validators.forEach(validator -> validator.votingMillis = nowMillis + 3000L);
         }
-        load.startIncident();
     }
 
     /** As in the lab's mix, every second liar with copies lacks valid signatures, so its copies delay nothing. */
@@ -189,15 +208,17 @@ final class ModelCluster {
         double roundWork = ROUND_COST_PER_VALIDATOR * validators.size();
         double instructionCost = scenario.isBurst() ? BURST_INSTRUCTION_COST : INSTRUCTION_COST;
         int signatureCount = 0;
+        long previousInstructionCount = roundInstructionCount;
+        roundInstructionCount = 0;
         for (ModelValidator validator : voters) {
-            ModelValidator.Unit unit = validator.createUnit();
+            ModelValidator.Unit unit = validator.createUnit(previousInstructionCount);
             int latenessRounds = (validator.index % 3 == 2 ? 1 : 0) + (random.nextInt(20) == 0 ? 1 : 0);
             validator.orderedHeight = Math.max(validator.orderedHeight, round + latenessRounds);
-            copiesByHeight.putAll(validator.orderedHeight, unit.copies());
-            proofHandlersByHeight.putAll(validator.orderedHeight, unit.proofHandlers());
+            unitsByHeight.put(validator.orderedHeight, unit);
+            roundInstructionCount += unit.envelopes().size();
             signatureCount += unit.signatureCount();
             roundWork += scenario.scale()
-                    * (unit.copies().size() * instructionCost + unit.signatureCount() * SHARED_SIGNATURE_COST);
+                    * (unit.envelopes().size() * instructionCost + unit.signatureCount() * SHARED_SIGNATURE_COST);
         }
         double[] clientWork = voters.stream()
                 .filter(ModelValidator::isHonest)
@@ -206,6 +227,8 @@ final class ModelCluster {
                 .toArray();
         roundWork *= 1 + 0.6 * scenario.getColdFraction(nowMillis);
         double processorMillis = (roundWork + clientWork[genesis.getQuorumSize() - 1]) / CORE_COUNT;
+        processorMillis *=
+                nowMillis >= ModelScenario.ONSET_MILLIS ? scenario.variation().processorSlowdown() : 1;
         if (scenario.isBurst()) {
             processorMillis = Math.max(
                     processorMillis,
@@ -217,18 +240,19 @@ final class ModelCluster {
     }
 
     private void certifyBlock(int height) {
-        proofHandlersByHeight.removeAll(height).forEach(handler -> handler.accept(height));
-        List<ModelValidator.Copy> copies = copiesByHeight.removeAll(height);
-        if (copies.isEmpty()) {
+        List<ModelValidator.Unit> units = unitsByHeight.removeAll(height);
+        if (units.isEmpty()) {
             return;
         }
+        int envelopeCount =
+                units.stream().mapToInt(unit -> unit.envelopes().size()).sum();
         Checkpoint checkpoint = new Checkpoint(
                 new BlockHeader(
                         height,
                         Digest.ZERO,
                         0,
-                        copies.size(),
-                        (long) copies.size() * PAYLOAD_BYTES,
+                        envelopeCount,
+                        (long) envelopeCount * PAYLOAD_BYTES,
                         Digest.ZERO,
                         Digest.ZERO,
                         timestampsByHeight.get(height),
@@ -236,12 +260,26 @@ final class ModelCluster {
                         0),
                 Bytes.EMPTY);
         Set<ModelGateway> gateways = new LinkedHashSet<>();
-        for (ModelValidator.Copy copy : copies) {
-            gateways.add(copy.getGateway());
-            if (!copy.getGateway().applyEnvelope(copy.envelope(), checkpoint)) {
-                copy.connection().rejectEnvelope(copy.envelope(), ErrorCode.OUT_OF_ORDER);
+        long[] costsByMember = new long[validators.size()];
+        for (ModelValidator.Unit unit : units) {
+            unit.proofHandlers().forEach(handler -> handler.accept(height));
+            List<EnvelopeOutcome> outcomes = new ArrayList<>();
+            for (Envelope envelope : unit.envelopes()) {
+                ModelGateway gateway = getGateway(envelope);
+                gateways.add(gateway);
+                int receiptCount = gateway.receipts.size();
+                outcomes.add(
+                        gateway.applyEnvelope(envelope, checkpoint)
+                                ? EnvelopeOutcome.FINAL
+                                : EnvelopeOutcome.OUT_OF_ORDER);
+                costsByMember[gateway.memberIndex] +=
+                        gateway.receipts.size() > receiptCount ? CreditCost.computeCost(envelope) : 0;
             }
+            unit.queue().completeEnvelopes(unit.envelopes(), outcomes);
         }
+        validators.stream()
+                .filter(ModelValidator::isVoting)
+                .forEach(validator -> validator.getAdmission().queue.recordFinalCosts(costsByMember));
         gateways.forEach(ModelGateway::publishReceipts);
     }
 
@@ -250,9 +288,9 @@ final class ModelCluster {
         ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
         ProtocolParameters parameters = new ProtocolParameters(
                 PAYLOAD_BYTES,
-                1024,
+                defaults.maxUnitBytes() / scenario.scale() - Integer.BYTES,
                 defaults.maxUnitBytes() / scenario.scale(),
-                512,
+                scenario.getSignatureBudget(),
                 Math.max(256, defaults.maxUnitInstructions() / scenario.scale()),
                 "1",
                 validatorCount,

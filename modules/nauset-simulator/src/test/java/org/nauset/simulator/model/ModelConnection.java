@@ -1,5 +1,15 @@
 package org.nauset.simulator.model;
 
+import org.nauset.validator.submission.OutcomeListener;
+import org.nauset.validator.submission.CreditAllocator;
+import org.nauset.validator.submission.CreditAccount;
+import org.nauset.protocol.grpc.CreditRequest;
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.api.CreditCost;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +38,7 @@ final class ModelConnection implements GatewayConnection {
     private final ModelValidator validator;
     private final Listener listener;
     private final int oneWayMillis;
+    private final Queue<Runnable> unreadRequests = new ArrayDeque<>();
     private SubmitResponse.Builder response = SubmitResponse.newBuilder();
     /** -1 without a receipt stream. */
     private int streamOrdinal = -1;
@@ -35,6 +46,11 @@ final class ModelConnection implements GatewayConnection {
     private int clientStreamId;
 
     private int validatorStreamId;
+    /** Null before the first Submit request. */
+    private @Nullable CreditAccount account;
+
+    private long receivedCost;
+    private boolean hasLied;
     private long admissionMillis;
     private long delayEndMillis;
     private long lastWriteMillis;
@@ -77,13 +93,31 @@ final class ModelConnection implements GatewayConnection {
     }
 
     @Override
-    public void sendEnvelopes(List<Envelope> envelopes) {
+    public void sendEnvelopes(List<Envelope> envelopes, CreditRequest request) {
         cluster.measurements.copyCount += envelopes.size();
         sendToValidator(() -> {
             validator.addClientWork(envelopes.size() * ITEM_COST);
-            envelopes.forEach(envelope -> validator.receiveCopy(new ModelValidator.Copy(this, envelope)));
+            envelopes.forEach(envelope -> validator.receiveCopy(this, envelope));
+            updateCredit(envelopes, cluster.scenario.usesCredit(gateway.memberIndex) ? request : null);
             reportBacklog();
         });
+    }
+
+    @Override
+    public void handleOutcome(Envelope envelope, EnvelopeOutcome outcome) {
+        if (outcome == EnvelopeOutcome.OUT_OF_ORDER) {
+            rejectEnvelope(envelope, ErrorCode.OUT_OF_ORDER);
+        }
+    }
+
+    @Override
+    public void handleCredit(Credit credit) {
+        sendResponse(SubmitResponse.newBuilder().setCredit(credit).build());
+    }
+
+    @Override
+    public void handleRepayment() {
+        cluster.scheduleTask(0, this::readRequests);
     }
 
     @Override
@@ -116,6 +150,9 @@ final class ModelConnection implements GatewayConnection {
         sendToValidator(() -> {
             endStream();
             validator.connections.remove(this);
+            if (account != null) {
+                getAllocator().closeAccount(account);
+            }
         });
     }
 
@@ -199,8 +236,47 @@ final class ModelConnection implements GatewayConnection {
     }
 
     private void sendStatus() {
-        GatewayStatus status = validator.isCurrent() ? GatewayStatus.getDefaultInstance() : null;
+        GatewayStatus.Builder builder = GatewayStatus.newBuilder();
+        if (cluster.scenario.usesCredit(gateway.memberIndex)) {
+            builder.setInitialCredit(getAllocator().getInitialLimit(gateway.memberIndex));
+        }
+        GatewayStatus status = validator.isCurrent() ? builder.build() : null;
         sendToGateway(() -> listener.handleStatus(status));
+    }
+
+    private CreditAllocator getAllocator() {
+        return validator.getAdmission().queue.getCredit();
+    }
+
+    private void updateCredit(List<Envelope> envelopes, @Nullable CreditRequest request) {
+        long cost = envelopes.stream().mapToLong(CreditCost::computeCost).sum();
+        receivedCost += cost;
+        if (!validator.isHonest()) {
+            if (request != null && (!hasLied || request.getCost() > 0)) {
+                hasLied = true;
+                handleCredit(createFalseCredit());
+            }
+        } else if (cluster.scenario.variation().creditUse() != ModelVariation.CreditUse.UNSUPPORTED) {
+            account = account != null ? account : getAllocator().openAccount(gateway.memberIndex, this);
+            getAllocator()
+                    .recordRequest(
+                            account,
+                            cost,
+                            envelopes.isEmpty() ? 0 : CreditCost.computeCost(envelopes.getLast()),
+                            request);
+        }
+    }
+
+    private Credit createFalseCredit() {
+        Credit.Builder credit = Credit.newBuilder().setSupply(Credit.Supply.OVERLOADED);
+        return switch (cluster.scenario.variation().liarCredit()) {
+            case UNLIMITED ->
+                credit.setLimit(Long.MAX_VALUE)
+                        .setSupply(Credit.Supply.STANDING)
+                        .build();
+            case WITHHELD -> credit.setLimit(receivedCost).build();
+            case MINIMAL -> credit.setLimit(receivedCost + 1).build();
+        };
     }
 
     private void reportBacklog() {
@@ -229,11 +305,18 @@ final class ModelConnection implements GatewayConnection {
         cluster.scheduleTask(
                 oneWayMillis,
                 () -> validator.runWhenAwake(() -> {
-                    if (!isReset) {
-                        validator.addClientWork(READ_COST);
-                        handler.run();
-                    }
+                    unreadRequests.add(handler);
+                    readRequests();
                 }));
+    }
+
+    private void readRequests() {
+        while (!isReset
+                && !unreadRequests.isEmpty()
+                && (account == null || !getAllocator().isOverdrawn(account))) {
+            validator.addClientWork(READ_COST);
+            unreadRequests.remove().run();
+        }
     }
 
     private void sendToGateway(Runnable handler) {

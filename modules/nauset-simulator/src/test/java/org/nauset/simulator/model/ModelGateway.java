@@ -2,6 +2,7 @@ package org.nauset.simulator.model;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -48,6 +49,7 @@ final class ModelGateway implements GatewayPorts {
 
     final Set<Long> forgedSequences = new HashSet<>();
     private final ModelCluster cluster;
+    private final ClientIdentity identity;
     private final GatewaySettings settings;
     private final ValidatorDirectory directory;
     private final BitSet finalSequences = new BitSet();
@@ -58,7 +60,13 @@ final class ModelGateway implements GatewayPorts {
     private long nextOrdinal;
     private long nextSequence;
 
-    ModelGateway(ModelCluster cluster, int memberIndex, boolean isOrdered) {
+    ModelGateway(ModelCluster cluster, int gatewayIndex, int memberIndex, boolean isOrdered) {
+        identity = new ClientIdentity(
+                ClientRole.GATEWAY,
+                memberIndex,
+                Bytes.wrap(ByteBuffer.allocate(ClientIdentity.PUBLIC_KEY_BYTES)
+                        .putInt(gatewayIndex)
+                        .array()));
         settings = GatewaySettings.DEFAULTS.withOrdered(isOrdered);
         this.cluster = cluster;
         this.memberIndex = memberIndex;
@@ -130,7 +138,7 @@ final class ModelGateway implements GatewayPorts {
 
     @Override
     public ClientIdentity getIdentity() {
-        return new ClientIdentity(ClientRole.GATEWAY, memberIndex, Digest.ZERO.toBytes());
+        return identity;
     }
 
     @Override

@@ -29,7 +29,10 @@ final class ModelLoad {
         cumulativeRates = new double[GATEWAY_COUNT / scenario.scale()];
         for (int index = 0; index < cumulativeRates.length; index++) {
             gateways.add(new ModelGateway(
-                    cluster, index % scenario.validatorCount(), scenario.isOrdered() && index >= UNORDERED_COUNT));
+                    cluster,
+                    index,
+                    index % scenario.validatorCount(),
+                    scenario.isOrdered() && index >= UNORDERED_COUNT));
         }
         if (scenario.incident() == Incident.HALF_LOAD) {
             assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);
@@ -43,9 +46,10 @@ final class ModelLoad {
     }
 
     void startIncident() {
-        if (scenario.incident().startsGateways()) {
+        if (scenario.incident().startsGateways() || scenario.isColdStart()) {
             gateways.forEach(ModelGateway::restartGateway);
-        } else if (scenario.isBurst()) {
+        }
+        if (scenario.isBurst()) {
             double heavyRate = scenario.getOverloadRate() - STANDARD_RATE - LIGHT_BURST_RATE;
             double addedRate = 0;
             for (int index = 0; index < gateways.size(); index++) {

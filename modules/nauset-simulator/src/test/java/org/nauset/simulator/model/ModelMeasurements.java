@@ -18,6 +18,7 @@ final class ModelMeasurements {
      * @param duplicatePercent the copies beyond an instruction's first that no validator rejected
      * @param homePercent the gateways that end the run at their own validator
      * @param minWindowRate the receipts per second in the worst 10 s after the onset, at scale 1
+     * @param ignoringPercent of the receipts of members above their share, those of members without credit
      */
     record Summary(
             long windowP99Millis,
@@ -32,7 +33,8 @@ final class ModelMeasurements {
             long taskPercent,
             double handshakesPerGateway,
             long homePercent,
-            long minWindowRate) {}
+            long minWindowRate,
+            long ignoringPercent) {}
 
     long openCount;
     long copyCount;
@@ -47,6 +49,8 @@ final class ModelMeasurements {
     private final int[] receiptsBySecond = new int[ModelScenario.END_MILLIS / 1000];
     private long finalCount;
     private long refusedCount;
+    private long heavyReceiptCount;
+    private long ignoringReceiptCount;
 
     ModelMeasurements(ModelScenario scenario) {
         this.scenario = scenario;
@@ -77,6 +81,10 @@ final class ModelMeasurements {
         }
         if (nowMillis < ModelScenario.END_MILLIS) {
             receiptsBySecond[(int) (nowMillis / 1000)]++;
+            if (nowMillis >= scenario.getSettledMillis() && !scenario.isWithinShare(memberIndex)) {
+                heavyReceiptCount++;
+                ignoringReceiptCount += scenario.usesCredit(memberIndex) ? 0 : 1;
+            }
         }
     }
 
@@ -101,7 +109,8 @@ final class ModelMeasurements {
                                 .min()
                                 .orElseThrow()
                         * scenario.scale()
-                        / 10);
+                        / 10,
+                100 * ignoringReceiptCount / Math.max(1, heavyReceiptCount));
     }
 
     private long computePercent(long count) {

@@ -19,7 +19,8 @@ record ModelScenario(
         boolean isOrdered,
         boolean skipsDuplicates,
         long seed,
-        boolean suppliesSequences) {
+        boolean suppliesSequences,
+        ModelVariation variation) {
     static final int ONSET_MILLIS = 25_000;
     static final int END_MILLIS = ONSET_MILLIS + 40_000;
     static final int PAUSE_MILLIS = 5000;
@@ -37,7 +38,34 @@ record ModelScenario(
             boolean isOrdered,
             boolean skipsDuplicates,
             long seed) {
-        this(incident, network, validatorCount, scale, isOrdered, skipsDuplicates, seed, false);
+        this(incident, network, validatorCount, scale, isOrdered, skipsDuplicates, seed, false, ModelVariation.NONE);
+    }
+
+    /** If all gateways start during the incident, their applications supply the numbers. */
+    ModelScenario withSuppliedSequences() {
+        return new ModelScenario(
+                incident,
+                network,
+                validatorCount,
+                scale,
+                isOrdered,
+                skipsDuplicates,
+                seed,
+                incident.startsGateways(),
+                variation);
+    }
+
+    ModelScenario withVariation(ModelVariation newVariation) {
+        return new ModelScenario(
+                incident,
+                network,
+                validatorCount,
+                scale,
+                isOrdered,
+                skipsDuplicates,
+                seed,
+                suppliesSequences,
+                newVariation);
     }
 
     enum Network {
@@ -179,22 +207,38 @@ record ModelScenario(
 
     /** Per unit. Busy hosts check signatures slowly, and then choose this limit. */
     int getSignatureBudget() {
-        return isBurst() ? 140 / scale : Integer.MAX_VALUE;
+        return isBurst() ? 140 / scale : 512;
     }
 
     boolean isWithinShare(int memberIndex) {
-        return !isOverload() || memberIndex >= validatorCount / 2;
+        return (!isOverload() || memberIndex >= validatorCount / 2) && !hoardsCredit(memberIndex);
+    }
+
+    boolean hoardsCredit(int memberIndex) {
+        return variation.creditUse() == ModelVariation.CreditUse.HOARDED && memberIndex < (validatorCount - 1) / 3;
+    }
+
+    boolean usesCredit(int memberIndex) {
+        return switch (variation.creditUse()) {
+            case UNSUPPORTED -> false;
+            case IGNORED -> isWithinShare(memberIndex) || memberIndex % 2 == 1;
+            case OBSERVED, HOARDED -> true;
+        };
+    }
+
+    boolean isColdStart() {
+        return incident == Incident.COLD_START_WITH_WARM_UP
+                || variation.secondIncident() == Incident.COLD_START_WITH_WARM_UP;
     }
 
     /** From the onset of a power loss or cold start to the next quorum. */
     int getOutageMillis() {
-        return START_MILLIS + (incident == Incident.COLD_START_WITH_WARM_UP ? 0 : PAUSE_MILLIS);
+        return START_MILLIS + (isColdStart() ? 0 : PAUSE_MILLIS);
     }
 
     /** The part of the validators' warm-up that remains: 1 until their first quorum, and 0 at full speed. */
     double getColdFraction(long nowMillis) {
-        boolean isCold = nowMillis >= ONSET_MILLIS
-                && (incident == Incident.POWER_LOSS_WITH_WARM_UP || incident == Incident.COLD_START_WITH_WARM_UP);
+        boolean isCold = nowMillis >= ONSET_MILLIS && (incident == Incident.POWER_LOSS_WITH_WARM_UP || isColdStart());
         double votingMillis = (double) Math.max(0, nowMillis - ONSET_MILLIS - getOutageMillis());
         return isCold ? Math.max(0, 1 - votingMillis / WARM_UP_MILLIS) : 0;
     }

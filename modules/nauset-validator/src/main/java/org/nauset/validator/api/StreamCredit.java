@@ -42,11 +42,8 @@ final class StreamCredit implements CreditAccount.Listener {
     void recordRequest(SubmitRequest request, boolean isAvailable) {
         long cost = requestCost;
         requestCost = 0;
-        // Other clients learn of an overload only from refusals, so they must be read. See journal/credit.md.
-        if (!request.hasCreditRequest()) {
-            return;
-        }
-        boolean isWithinCredit = allocator.recordRequest(account, cost, lastEnvelopeCost, request.getCreditRequest());
+        boolean isWithinCredit = allocator.recordRequest(
+                account, cost, lastEnvelopeCost, request.hasCreditRequest() ? request.getCreditRequest() : null);
         setSuspended(isAvailable && !isWithinCredit);
         if (allocator.tryStartLoopProbe()) {
             connection.scheduleTask(allocator::endLoopProbe, 0);

@@ -80,10 +80,17 @@ final class MemberShares {
         return total;
     }
 
-    /** Returns the virtual finish time of a new envelope. Units take envelopes in that order. */
-    double assignFinishTime(int memberIndex, int cost) {
-        virtualFinishTimes[memberIndex] =
-                Math.max(virtualTime, virtualFinishTimes[memberIndex]) + cost / weights[memberIndex];
+    /**
+     * Returns the virtual finish time of a new envelope. Units take envelopes in that order.
+     *
+     * @param isGranted true while grants divide the capacity, so that a low weight would only delay what has been granted
+     */
+    double assignFinishTime(int memberIndex, int cost, boolean isGranted) {
+        virtualFinishTimes[memberIndex] = Math.max(virtualTime, virtualFinishTimes[memberIndex])
+                + cost
+                        / (isGranted
+                                ? Math.min(weights[memberIndex], memberIndex == ownIndex ? MAX_OWN_FACTOR : 1)
+                                : weights[memberIndex]);
         return virtualFinishTimes[memberIndex];
     }
 

@@ -21,6 +21,9 @@ final class OverloadDetector {
     /** A surge makes rounds slow and irregular only after this time, and must still explain that. */
     private static final double SURPLUS_DECAY_MILLIS = 1000;
 
+    /** Resends and the end of a failover add up to this much to the usual rate, which is no surge. */
+    private static final double TOLERATED_SURPLUS_FRACTION = 0.5;
+
     /** The time to catch up, as a multiple of the deficit. That suffices up to two thirds of the capacity. */
     private static final double RECOVERY_FACTOR = 2;
 
@@ -33,8 +36,8 @@ final class OverloadDetector {
     /** Twice the interval of idle rounds. */
     private static final long MIN_PAUSE_MILLIS = 1000;
 
-    /** Other validators' units show a deficit this many rounds after streams began to wait. */
-    private static final long MIN_WAITING_UNIT_COUNT = 3;
+    /** Without a surge, streams must wait for this many rounds. A busy gateway moves to other validators sooner. */
+    private static final long MIN_WAITING_UNIT_COUNT = 10;
 
     /** An overload of this duration continues through later deficits. */
     private static final long CONFIRMATION_MILLIS = 1000;
@@ -88,6 +91,9 @@ final class OverloadDetector {
         unitMillis = nowMillis;
         if (!keepsDeficit) {
             deficitMillis = Math.min(0, deficitMillis) * StrictMath.exp(-unitIntervalMillis / SURPLUS_DECAY_MILLIS);
+        }
+        if (deficitMillis < 0) {
+            deficitMillis = Math.min(0, deficitMillis + TOLERATED_SURPLUS_FRACTION * unitIntervalMillis);
         }
         // One added instruction keeps the result finite in an idle cluster.
         double millisPerInstruction =

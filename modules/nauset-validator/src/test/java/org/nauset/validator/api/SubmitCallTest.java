@@ -38,6 +38,7 @@ import org.nauset.protocol.grpc.GetGatewayStatusRequest;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.validator.api.ApiFixture.TestCaller;
+import org.nauset.validator.submission.AdmissionResult;
 import org.nauset.validator.submission.FakeAncestry;
 
 final class SubmitCallTest {
@@ -165,16 +166,10 @@ final class SubmitCallTest {
 
     @Test
     void refusesOverloadWithRetryDelayAndSparesOtherMembers() throws Exception {
-        var stream = openStream(gateway);
-        EnvelopeResult result;
-        int sequence = 0;
-        do {
-            result = submitEnvelope(
-                    stream, gateway.signInstruction(sequence++, 32 << 10).getEncoded());
-        } while (!result.hasError());
+        EnvelopeResult result = submitEnvelope(openStream(gateway), fillQueue());
         assertThat(result.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(result.getError().getRetryDelayMillis()).isPositive();
-        assertThat(fixture.ledger.signatureCheckCount).hasValue(sequence - 1);
+        assertThat(fixture.ledger.signatureCheckCount).hasValue(0);
         assertThat(submitEnvelope(
                                 openStream(getGateway(1)),
                                 getGateway(1).signInstruction(0, 32 << 10).getEncoded())
@@ -184,17 +179,13 @@ final class SubmitCallTest {
 
     @Test
     void refusesOverloadAsUnavailableOnlyWhileMoreThanFiveBlocksBehind() throws Exception {
-        var stream = openStream(gateway);
-        int sequence = 0;
-        Bytes envelope;
-        do {
-            envelope = gateway.signInstruction(sequence++, 32 << 10).getEncoded();
-        } while (!submitEnvelope(stream, envelope).hasError());
+        Bytes envelope = fillQueue();
         fixture.lagBlockCount = 5;
-        assertThat(submitEnvelope(stream, envelope).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(submitEnvelope(openStream(gateway), envelope).getError().getCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
 
         fixture.lagBlockCount = 6;
-        EnvelopeResult result = submitEnvelope(stream, envelope);
+        EnvelopeResult result = submitEnvelope(openStream(gateway), envelope);
         assertThat(result.getDisposition()).isEqualTo(EnvelopeResult.Disposition.REFUSED);
         assertThat(result.getError().getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(result.getError().getMessage()).contains("certifiedHeight=0", "clusterHeight=6");
@@ -203,7 +194,8 @@ final class SubmitCallTest {
                 .isEqualTo(1);
 
         fixture.lagBlockCount = 0;
-        assertThat(submitEnvelope(stream, envelope).getError().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(submitEnvelope(openStream(gateway), envelope).getError().getCode())
+                .isEqualTo(ErrorCode.OVERLOADED);
     }
 
     @Test
@@ -234,11 +226,8 @@ final class SubmitCallTest {
         var stream = openStream(gateway);
         int envelopeCount = 3 * ApiFixture.GENESIS.parameters().maxUnitBytes() / (32 << 10);
         for (int sequence = 0; sequence < envelopeCount; sequence++) {
-            assertThat(submitEnvelope(
-                                    stream,
-                                    gateway.signInstruction(sequence, 32 << 10).getEncoded())
-                            .hasError())
-                    .isFalse();
+            assertThat(tryQueueEnvelope(gateway.signInstruction(sequence, 32 << 10)))
+                    .isTrue();
         }
         fixture.queue.takeEnvelopes(new FakeAncestry());
         fixture.clock.advanceTime(200);
@@ -383,6 +372,20 @@ final class SubmitCallTest {
     private Bytes signEnvelope(Envelope unsigned) {
         return unsigned.copyWithSignature(ApiFixture.SIGNING_CONTEXT, gateway.key())
                 .getEncoded();
+    }
+
+    /** Bypasses the streams, which would not be read for that long. Returns the first envelope that does not fit. */
+    private Bytes fillQueue() {
+        int sequence = 0;
+        while (tryQueueEnvelope(gateway.signInstruction(sequence, 32 << 10))) {
+            sequence++;
+        }
+        return gateway.signInstruction(sequence, 32 << 10).getEncoded();
+    }
+
+    private boolean tryQueueEnvelope(Envelope envelope) {
+        return fixture.queue.submitEnvelope(envelope, gateway.caller().memberIndex(), _ -> true, (_, _) -> {})
+                == AdmissionResult.ACCEPTED;
     }
 
     private Bytes signWithWrongKey(int sequence) {

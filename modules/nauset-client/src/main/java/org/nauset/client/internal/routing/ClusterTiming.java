@@ -17,7 +17,7 @@ final class ClusterTiming {
     /** A gateway that rarely sends has no sample for long, and in a slow cluster would start a search for each envelope. */
     private static final double INITIAL_LATENCY_MILLIS = 1100;
 
-    /** Validators that have just started need this long, and a failover would cost them further handshakes. */
+    /** Validators that have just started, or are overloaded, need this long, and a failover would cost them further handshakes. */
     private static final double OUTAGE_TIMEOUT_MILLIS = 2000;
 
     /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
@@ -50,6 +50,7 @@ final class ClusterTiming {
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+    private boolean isOverloaded;
     private double maxBlockBytes;
     private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
@@ -90,10 +91,14 @@ final class ClusterTiming {
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * (hasBacklogReport(receiptMillis) ? 0.8 : 0.3);
-        double minMillis = isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        double minMillis = isOverloaded || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
         return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));
+    }
+
+    void setOverloaded(boolean isOverloaded) {
+        this.isOverloaded = isOverloaded;
     }
 
     long getLatencyMillis() {

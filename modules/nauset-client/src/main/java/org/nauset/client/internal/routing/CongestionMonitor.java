@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
  * Tells an overloaded cluster from a few validators that are full or lie. A validator's claim counts only together with
  * full blocks, or with the same claim from most links.
  */
-public final class CongestionMonitor {
+final class CongestionMonitor {
 
     /** In a full cluster, the least time from a refusal to the next attempt at any validator, and at the same one. */
     private static final long RETRY_DELAY_MILLIS = 250;
@@ -28,45 +28,10 @@ public final class CongestionMonitor {
     private final LinkPool pool;
     private final RandomGenerator random;
 
-    private long confirmedRefusalMillis = ClusterTiming.DISTANT_PAST;
-
     CongestionMonitor(ClusterTiming timing, LinkPool pool, RandomGenerator random) {
         this.timing = timing;
         this.pool = pool;
         this.random = random;
-    }
-
-    public boolean isClusterFull() {
-        return timing.isClusterFull();
-    }
-
-    /** True if blocks are full, and a validator has recently reported a backlog of the gateway's member. */
-    public boolean isCongested(long nowMillis) {
-        return isClusterFull() && timing.hasBacklogReport(nowMillis);
-    }
-
-    /** True for a short time after a refusal that other validators or full blocks have confirmed. */
-    public boolean isRefused(long nowMillis) {
-        return nowMillis - confirmedRefusalMillis < 2 * RETRY_DELAY_MILLIS;
-    }
-
-    /** Like {@link #isRefused}, for as long as an overloaded validator may take to repeat its refusal. */
-    public boolean wasRefused(long nowMillis) {
-        return nowMillis - confirmedRefusalMillis < ClusterTiming.REPORT_VALIDITY_MILLIS;
-    }
-
-    /** True if any validator has recently answered OVERLOADED, which a liar alone can cause. */
-    public boolean hasRefusingLink(long nowMillis) {
-        return pool.countRefusingLinks(nowMillis) > 0;
-    }
-
-    public boolean hasBacklogReport(long nowMillis) {
-        return timing.hasBacklogReport(nowMillis);
-    }
-
-    /** True while a recent outage, stall or sharp slowdown of the whole cluster explains a backlog. */
-    public boolean isRecovering(long nowMillis) {
-        return timing.isRecovering(nowMillis);
     }
 
     /**
@@ -74,12 +39,9 @@ public final class CongestionMonitor {
      * up to an eighth more latency buys fewer requests and more merged envelopes. A surge of many gateways would
      * exhaust that time before any block shows it, so each one reacts to its own.
      */
-    public long recordFlush(long nowMillis) {
+    long recordFlush(long nowMillis) {
         recentFlushes.addCount(1, nowMillis);
         usualFlushes.addCount(1, nowMillis);
-        if (isClusterFull() && wasRefused(nowMillis)) {
-            return MAX_FLUSH_INTERVAL_MILLIS;
-        }
         double fullness = timing.getFullness();
         boolean isSurge = recentFlushes.getSum(nowMillis)
                 > Math.max(SURGE_FLUSH_COUNT, SURGE_FACTOR * usualFlushes.getSum(nowMillis) / USUAL_RATE_SECONDS);
@@ -97,7 +59,7 @@ public final class CongestionMonitor {
         link.overloadMillis = nowMillis;
         List<Link> links = pool.getLinks();
         int refusingCount = pool.countRefusingLinks(nowMillis);
-        boolean isConfirmedByBlocks = refusingCount >= 2 + links.size() / 5 && isClusterFull();
+        boolean isConfirmedByBlocks = refusingCount >= 2 + links.size() / 5 && timing.isClusterFull();
         if (isConfirmedByBlocks || refusingCount == links.size()) {
             // Passing the envelopes on at once would only collect more refusals.
             links.forEach(other -> other.window.extendPause(nowMillis + RETRY_DELAY_MILLIS));
@@ -105,9 +67,6 @@ public final class CongestionMonitor {
         if (isConfirmedByBlocks) {
             link.window.extendPause(
                     nowMillis + Backoff.drawDelay(LINK_RETRY_DELAY_MILLIS, 0, LINK_RETRY_DELAY_MILLIS, random));
-        }
-        if (isConfirmedByBlocks || (refusingCount >= 2 && 2 * refusingCount > links.size())) {
-            confirmedRefusalMillis = nowMillis;
         }
     }
 }

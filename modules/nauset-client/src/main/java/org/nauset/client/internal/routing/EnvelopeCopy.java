@@ -13,12 +13,23 @@ final class EnvelopeCopy {
 
     final RoutedEnvelope envelope;
     final Link link;
-    final long sentMillis;
+    long sentMillis;
+    /** False while its request waits for signatures, which is no delay of the validator. */
+    boolean isTransmitted;
+
     State state = State.IN_FLIGHT;
 
     EnvelopeCopy(RoutedEnvelope envelope, Link link, long sentMillis) {
         this.envelope = envelope;
         this.link = link;
         this.sentMillis = sentMillis;
+    }
+
+    void recordTransmission(long nowMillis) {
+        if (envelope.startMillis == sentMillis) {
+            envelope.startMillis = nowMillis;
+        }
+        sentMillis = nowMillis;
+        isTransmitted = true;
     }
 }

@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +32,9 @@ final class Link {
         CLOSED
     }
 
+    /** One Submit request. */
+    record Request(List<EnvelopeCopy> copies, CreditRequest creditRequest) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     /** Longer than any path on Earth. It bounds the time that a validator gains by delaying its status. */
     private static final long MAX_ROUND_TRIP_MILLIS = 400;
@@ -41,6 +44,7 @@ final class Link {
 
     final int validatorIndex;
     final SendWindow window;
+    final LinkCredit credit = new LinkCredit();
     final GatewayConnection connection;
 
     /** The latest send time of a copy that the validator has included. */
@@ -76,7 +80,8 @@ final class Link {
     private long statusRequestMillis;
     private boolean isAwaitingStatus;
     private int replacedCount;
-    private List<Envelope> request = new ArrayList<>();
+    private final List<Request> fullRequests = new ArrayList<>(0);
+    private List<EnvelopeCopy> request = new ArrayList<>();
     private int requestBytes;
 
     Link(
@@ -182,27 +187,35 @@ final class Link {
         }
     }
 
-    /** Adds the envelope to the request that {@link #flushRequest} sends. */
+    /** Adds the envelope to the request that {@link #flushRequests} passes on. */
     EnvelopeCopy addCopy(RoutedEnvelope envelope, long nowMillis) {
         if (request.size() == ApiMessages.MAX_REQUEST_ENVELOPES
-                || requestBytes + envelope.getSizeBytes() > MAX_REQUEST_BYTES) {
-            flushRequest();
+                || (!request.isEmpty() && requestBytes + envelope.getSizeBytes() > MAX_REQUEST_BYTES)) {
+            fullRequests.add(takeRequest(false));
         }
-        request.add(envelope.envelope);
+        credit.addSentCost(envelope.creditCost);
         requestBytes += envelope.getSizeBytes();
         window.addInFlight(envelope.getSizeBytes());
         lastSendMillis = nowMillis;
         EnvelopeCopy copy = new EnvelopeCopy(envelope, this, nowMillis);
         copies.add(copy);
+        request.add(copy);
         return copy;
     }
 
-    void flushRequest() {
-        if (!request.isEmpty()) {
-            connection.sendEnvelopes(request);
-            request = new ArrayList<>();
-            requestBytes = 0;
+    void flushRequests(RequestSender sender) {
+        if (credit.isRequestDue()) {
+            fullRequests.forEach(full -> sender.addRequest(this, full));
+            fullRequests.clear();
+            sender.addRequest(this, takeRequest(true));
         }
+    }
+
+    private Request takeRequest(boolean isLastOfStep) {
+        Request taken = new Request(request, credit.takeRequest(isLastOfStep));
+        request = new ArrayList<>();
+        requestBytes = 0;
+        return taken;
     }
 
     /** Moves one of this link's copies to REPLACED or RELEASED. */

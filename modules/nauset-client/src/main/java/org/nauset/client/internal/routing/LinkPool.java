@@ -266,11 +266,6 @@ final class LinkPool {
         penalties.put(link.validatorIndex, new Penalty(faultCount + 1, nowMillis + durationMillis));
     }
 
-    /** While validators refuse connections, the next failure follows within a round trip of the backoff's end. */
-    boolean hasRecentFailure(long nowMillis) {
-        return nowMillis - nextConnectMillis < ClusterTiming.MIN_TIMEOUT_MILLIS;
-    }
-
     boolean indicatesOutage() {
         return connectFailureCount >= OUTAGE_FAILURE_COUNT;
     }

@@ -27,6 +27,7 @@ final class LinkSelector {
     private final LinkPool pool;
     private final ClusterTiming timing;
     private final OpenEnvelopes envelopes;
+    private final CreditRequester requester;
     private final RandomGenerator random;
     private final boolean isOrdered;
     /** While searching, the links that take turns; the first is next. */
@@ -51,8 +52,14 @@ final class LinkSelector {
     private long failoverCount;
 
     LinkSelector(
-            LinkPool pool, ClusterTiming timing, OpenEnvelopes envelopes, RandomGenerator random, boolean isOrdered) {
+            LinkPool pool,
+            ClusterTiming timing,
+            OpenEnvelopes envelopes,
+            CreditRequester requester,
+            RandomGenerator random,
+            boolean isOrdered) {
         this.envelopes = envelopes;
+        this.requester = requester;
         this.pool = pool;
         this.timing = timing;
         this.random = random;
@@ -124,7 +131,16 @@ final class LinkSelector {
     Link selectLink(RoutedEnvelope envelope, boolean usesSuspects, long nowMillis) {
         if (runLink != null && isOrdered && runLink.findOldestCopy() != null) {
             prepareTrial(nowMillis);
-            return !isDraining && !isTrialReady && runLink.window.hasRoom(nowMillis) ? runLink : null;
+            if (isDraining
+                    || (isTrialReady && trialLink != null && requester.checkCredit(trialLink, nowMillis))
+                    || !runLink.window.hasRoom(nowMillis)) {
+                return null;
+            }
+            if (requester.checkCredit(runLink, nowMillis)) {
+                return runLink;
+            }
+            leaveIfOthersHaveCredit(runLink, envelope, nowMillis);
+            return null;
         }
         isDraining = false;
         if (runLink != null
@@ -132,17 +148,24 @@ final class LinkSelector {
                 && runLink.getState() == runLinkState
                 && runLink.window.hasRoom(nowMillis)
                 && isWithinRiskLimit(runLink, nowMillis)
+                && requester.checkCredit(runLink, nowMillis)
                 && (primary != null || ++runLength < MAX_SEARCH_RUN_LENGTH)) {
             return runLink;
         }
         runLength = 0;
         secondLink = null;
-        if (trialLink != null && isTrialReady && (isOrdered || envelope.copies.isEmpty())) {
+        if (trialLink != null
+                && isTrialReady
+                && (isOrdered || envelope.copies.isEmpty())
+                && requester.checkCredit(trialLink, nowMillis)) {
             runLink = trialLink;
             runLink.isOnTrial = true;
             runEndMillis = nowMillis;
             cancelTrial();
             return runLink;
+        }
+        if (isTrialReady && nowMillis >= nextTrialMillis) {
+            cancelTrial();
         }
         prepareTrial(nowMillis);
         runEndMillis = nowMillis + (timing.isHighLoad(nowMillis) ? HIGH_LOAD_RUN_MILLIS : RUN_MILLIS);
@@ -152,7 +175,8 @@ final class LinkSelector {
             runLink = pool.findNearest(link -> link.isSuspect()
                     && isProven(link, nowMillis)
                     && envelope.findCopy(link) == null
-                    && link.window.hasRoomForRun(nowMillis));
+                    && link.window.hasRoomForRun(nowMillis)
+                    && requester.checkCredit(link, nowMillis));
         }
         if (runLink == null && !isOrdered && timing.isClusterFull() && pool.countRefusingLinks(nowMillis) == 0) {
             // Queues of unequal length make honest links suspect, and an envelope that waits here gets no fair share.
@@ -160,7 +184,8 @@ final class LinkSelector {
                     && !link.isAwaitingStatus()
                     && isWithinRiskLimit(link, nowMillis)
                     && envelope.findCopy(link) == null
-                    && link.window.hasRoomForRun(nowMillis));
+                    && link.window.hasRoomForRun(nowMillis)
+                    && requester.checkCredit(link, nowMillis));
         }
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
@@ -168,8 +193,11 @@ final class LinkSelector {
                 && timing.hasRecentBlock(nowMillis)
                 && nowMillis - envelope.startMillis > timing.getTimeoutMillis()) {
             // Waiting for room has become as costly as the risk of a loss.
-            runLink = pool.findNearest(link ->
-                    link.isSuspect() && link.isIdle() && !link.isAwaitingStatus() && link.window.hasRoom(nowMillis));
+            runLink = pool.findNearest(link -> link.isSuspect()
+                    && link.isIdle()
+                    && !link.isAwaitingStatus()
+                    && link.window.hasRoom(nowMillis)
+                    && requester.checkCredit(link, nowMillis));
         }
         if (runLink != null) {
             runLinkState = runLink.getState();
@@ -186,6 +214,19 @@ final class LinkSelector {
         return secondLink;
     }
 
+    /** An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. */
+    private void leaveIfOthersHaveCredit(Link link, RoutedEnvelope envelope, long nowMillis) {
+        if (nowMillis - envelope.startMillis >= FlowParameters.HEDGE_MILLIS
+                && pool.findNearest(other ->
+                                other.isReady() && requester.checkCredit(other, nowMillis) && other.credit.isStanding())
+                        != null
+                && !link.credit.isStanding()) {
+            link.window.extendPause(nowMillis + 2 * timing.getTimeoutMillis());
+            pool.addPenalty(link, nowMillis);
+            leaveLink(link);
+        }
+    }
+
     /** The primary or the next candidate, or else the nearest link with room. */
     private @Nullable Link selectReadyLink(RoutedEnvelope envelope, @Nullable Link excluded, long nowMillis) {
         Predicate<Link> isEligible = link -> link.isReady()
@@ -193,7 +234,8 @@ final class LinkSelector {
                 && !link.equals(excluded)
                 && (link.equals(primary) || !link.isAwaitingStatus())
                 && isWithinRiskLimit(link, nowMillis)
-                && link.window.hasRoomForRun(nowMillis);
+                && link.window.hasRoomForRun(nowMillis)
+                && requester.checkCredit(link, nowMillis);
         if (primary != null) {
             Link lightlyLoaded =
                     envelope.copies.isEmpty() ? findLightlyLoadedLink(primary, isEligible, nowMillis) : null;
@@ -260,7 +302,8 @@ final class LinkSelector {
                         && !link.isAwaitingStatus()
                         && (link.window.hasRoomForRun(nowMillis)
                                 || (envelope.wasSent
-                                        && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis())))
+                                        && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis()))
+                        && requester.checkCredit(link, nowMillis))
                 .min(
                         envelope.copies.isEmpty()
                                 ? Comparator.comparing(Link::getState)

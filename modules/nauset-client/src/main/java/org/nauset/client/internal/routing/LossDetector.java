@@ -63,7 +63,7 @@ final class LossDetector {
     /** When the link's oldest copy becomes late, or Long.MAX_VALUE if it has none in flight. */
     private long computeDeadlineMillis(Link link) {
         EnvelopeCopy oldest = link.findOldestCopy();
-        if (oldest == null) {
+        if (oldest == null || !oldest.isTransmitted) {
             return Long.MAX_VALUE;
         }
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.

@@ -29,14 +29,14 @@ final class OpenEnvelopes {
     private long newestSequence;
 
     private long sizeBytes;
+    private long queuedCost;
     private long resentCount;
 
     /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
     void addEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
         RoutedEnvelope routed = new RoutedEnvelope(envelope, isResumed, nowMillis);
         if (envelopes.putIfAbsent(routed.key, routed) == null) {
-
-            queue.add(routed);
+            queueEnvelope(routed);
             newestSequence = Math.max(newestSequence, envelope.getFirstSequence());
             sizeBytes += routed.getSizeBytes();
         }
@@ -51,6 +51,7 @@ final class OpenEnvelopes {
         }
         envelopes.remove(routed.key);
         routed.isFinished = true;
+        setQueued(routed, false);
         sizeBytes -= routed.getSizeBytes();
         return routed;
     }
@@ -75,6 +76,10 @@ final class OpenEnvelopes {
 
     long getSizeBytes() {
         return sizeBytes;
+    }
+
+    long getQueuedCost() {
+        return queuedCost;
     }
 
     long getResentCount() {
@@ -102,7 +107,7 @@ final class OpenEnvelopes {
 
     /** Removes what {@link #peekQueued} has returned. */
     void removeQueued() {
-        (queue.isEmpty() ? deferredQueue : queue).remove();
+        setQueued((queue.isEmpty() ? deferredQueue : queue).remove(), false);
     }
 
     void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
@@ -157,6 +162,14 @@ final class OpenEnvelopes {
 
     private void queueEnvelope(RoutedEnvelope envelope) {
         (envelope.isDeferred ? deferredQueue : queue).add(envelope);
+        setQueued(envelope, true);
+    }
+
+    private void setQueued(RoutedEnvelope envelope, boolean isQueued) {
+        if (envelope.isQueued != isQueued) {
+            envelope.isQueued = isQueued;
+            queuedCost += isQueued ? envelope.creditCost : -envelope.creditCost;
+        }
     }
 
     private static @Nullable RoutedEnvelope peekUnfinished(Queue<RoutedEnvelope> source) {

@@ -3,16 +3,30 @@ package org.nauset.client.internal.routing;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 
-/** A signed envelope that the router sends until it is final or withdrawn. */
+/** An envelope that the router sends until it is final or withdrawn. */
 final class RoutedEnvelope {
+    /** Without a signature. */
     final Envelope envelope;
+
+    @Nullable
+    Envelope signedEnvelope;
+    /** True until credit covers it, and its signing starts. */
+    boolean needsSignature = true;
+
+    /** True while it waits for a link. */
+    boolean isQueued;
+
+    final int creditCost;
     final long key;
     /** True if an earlier process may have sent it, so that the time to its receipt measures nothing. */
     final boolean isResumed;
-    /** When it was first sent, and until then when it was signed. */
+
+    final long addedMillis;
+    /** When it was first sent, and until then addedMillis. */
     long startMillis;
     /** The copies that a validator may still include, oldest first. */
     final List<EnvelopeCopy> copies = new ArrayList<>(1);
@@ -27,9 +41,11 @@ final class RoutedEnvelope {
     boolean isFinished;
 
     RoutedEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
+        creditCost = CreditCost.computeCost(envelope);
         this.isResumed = isResumed;
         this.envelope = envelope;
         key = computeKey(envelope);
+        addedMillis = nowMillis;
         startMillis = nowMillis;
     }
 
@@ -47,6 +63,18 @@ final class RoutedEnvelope {
 
     int getSizeBytes() {
         return envelope.getEncoded().getLength();
+    }
+
+    int getInstructionCount() {
+        return envelope.getPayloads().size();
+    }
+
+    /** A new instruction yields to what is late already, may unblock others, or is committed in a durable gateway's journal. */
+    boolean hasPriority() {
+        return !needsSignature
+                || isResumed
+                || envelope.getKind() != EntryKind.INSTRUCTION
+                || !envelope.getSessionId().isNone();
     }
 
     boolean isInFlight() {

@@ -1,9 +1,12 @@
 package org.nauset.client.internal.routing;
 
+import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
+
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
@@ -13,7 +16,7 @@ import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.SubmitResponse;
 
 /**
- * Gets a gateway's signed envelopes into blocks, and its receipts back, while up to f validators fail or lie. It is a
+ * Gets a gateway's envelopes into blocks, and its receipts back, while up to f validators fail or lie. It is a
  * deterministic state machine without threads or I/O. docs/failover.md states its rules.
  */
 public final class Router {
@@ -54,7 +57,6 @@ public final class Router {
     private static final long MAX_DEFERRAL_MILLIS = 30_000;
 
     private static final long CONGESTED_WAIT_MILLIS = 2000;
-    private static final long PROMISED_LATENCY_MILLIS = 3000;
 
     private final GatewayPorts ports;
     private final Listener listener;
@@ -68,6 +70,9 @@ public final class Router {
     private final LossDetector lossDetector;
     private final ReceiptSources sources;
     private final CongestionMonitor congestion;
+    private final CreditRequester requester;
+    private final RequestSender sender;
+    private final OverloadMonitor overload;
     private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
     private @Nullable HistoryCheck historyCheck;
@@ -93,15 +98,34 @@ public final class Router {
                 LinkListener::new,
                 this::handleClosedLink);
         congestion = new CongestionMonitor(timing, pool, ports.getRandom());
-        selector = new LinkSelector(pool, timing, envelopes, ports.getRandom(), isOrdered);
+        sender = new RequestSender(ports, listener::handleEvent);
+        overload = new OverloadMonitor(pool, envelopes, timing);
+        requester = new CreditRequester(pool, envelopes, overload, ports.getRandom());
+        selector = new LinkSelector(pool, timing, envelopes, requester, ports.getRandom(), isOrdered);
         lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
     }
 
-    /** @param isResumed true if an earlier process may have sent it */
-    public void addEnvelope(Envelope signedEnvelope, boolean isResumed, long nowMillis) {
-        envelopes.addEnvelope(signedEnvelope, isResumed, nowMillis);
+    /** How many instructions the owner may have open. It must refuse further ones. Integer.MAX_VALUE unless there is an overload. */
+    public int computeInFlightLimit(long nowMillis) {
+        return overload.computeInFlightLimit(nowMillis);
+    }
+
+    /** Call before adding a batch of envelopes. Returns how long to collect the next one. */
+    public long recordFlush(long nowMillis) {
+        return Math.max(
+                congestion.recordFlush(nowMillis),
+                overload.needsLargeBatches(nowMillis) ? FlowParameters.OVERLOAD_FLUSH_MILLIS : 0);
+    }
+
+    /**
+     * @param envelope unsigned. A step signs it once a link has credit for it, and throws if the key fails.
+     * @param isResumed true if an earlier process may have sent it
+     */
+    public void addEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
+        envelopes.addEnvelope(envelope, isResumed, nowMillis);
+        overload.recordNewCost(CreditCost.computeCost(envelope), nowMillis);
         envelopesPerSecond.addCount(1, nowMillis);
-        instructionsPerSecond.addCount(signedEnvelope.getPayloads().size(), nowMillis);
+        instructionsPerSecond.addCount(envelope.getPayloads().size(), nowMillis);
     }
 
     /** @param receipt the receipt that the listener is handling, if it completes the envelope; otherwise null */
@@ -114,6 +138,7 @@ public final class Router {
             long nowMillis = timing.getReceiptMillis();
             lossDetector.judgeCopies(routed, receipt, envelopesPerSecond.getSum(nowMillis), nowMillis);
         }
+        overload.recordFinalEnvelope(routed, ports.getMillis());
         routed.copies.forEach(copy -> copy.link.advanceCopy(copy, EnvelopeCopy.State.RELEASED));
     }
 
@@ -165,9 +190,14 @@ public final class Router {
         if (firstSource != null) {
             sources.addSource(firstSource, nowMillis);
         }
+        overload.reviewClaims(nowMillis);
+        timing.setOverloaded(overload.isOverloaded(nowMillis));
+        dueMillis = Math.min(dueMillis, overload.getEndMillis(nowMillis));
+        dueMillis = Math.min(dueMillis, requester.requestCredit(selector.findPrimary(), nowMillis));
+        pool.getLinks().forEach(link -> link.flushRequests(sender));
+        sender.sendSignedRequests(ports.getMillis());
         boolean hasQueued = envelopes.peekQueued() != null;
         for (Link link : pool.getLinks()) {
-            link.flushRequest();
             dueMillis = Math.min(dueMillis, lossDetector.computeNextCheckMillis(link, nowMillis));
             if (hasQueued && link.window.getPauseEndMillis() > nowMillis) {
                 dueMillis = Math.min(dueMillis, link.window.getPauseEndMillis());
@@ -238,23 +268,10 @@ public final class Router {
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
     }
 
-    /** True if connections have failed since the last receipt, and validators accept them again. */
-    public boolean isReconnecting(long nowMillis) {
-        return lastFailure != null && (timing.isAfterOutage(nowMillis) || !pool.hasRecentFailure(nowMillis));
-    }
-
-    public CongestionMonitor getCongestion() {
-        return congestion;
-    }
-
-    /** True if an envelope is waiting for room on any link, or for unusually long at a validator. */
-    public boolean hasBacklog(long nowMillis) {
-        return envelopes.peekQueued() != null || getWaitedMillis(nowMillis) > CONGESTED_WAIT_MILLIS;
-    }
-
-    /** True if every open envelope is at a validator, and none is older than the promised latency. */
-    public boolean isOnTime(long nowMillis) {
-        return envelopes.peekQueued() == null && getWaitedMillis(nowMillis) <= PROMISED_LATENCY_MILLIS;
+    /** True while a recent outage or slowdown of the whole cluster explains a backlog, or a rising rate with punctual receipts. */
+    public boolean expectsBacklog(long nowMillis) {
+        return timing.isRecovering(nowMillis)
+                || (envelopes.peekQueued() == null && getWaitedMillis(nowMillis) <= PROMISED_LATENCY_MILLIS);
     }
 
     public RouterStatistics createStatistics() {
@@ -375,7 +392,8 @@ public final class Router {
                         && !link.isAwaitingStatus()
                         && !link.window.isRefusing()
                         && link.window.hasRoom(nowMillis)
-                        && envelope.findCopy(link) == null) {
+                        && envelope.findCopy(link) == null
+                        && link.credit.hasCredit()) {
                     sendCopy(envelope, link, nowMillis);
                 }
             }
@@ -397,8 +415,8 @@ public final class Router {
         if (waitedMillis >= timeoutMillis
                 && waitedMillis < MAX_DEFERRAL_MILLIS
                 && silenceMillis < SILENT_TIMEOUT_COUNT * timeoutMillis
-                && timing.isLoaded()
-                && timing.hasBacklogReport(ports.getMillis())) {
+                && (overload.isOverloaded(ports.getMillis())
+                        || (timing.isLoaded() && timing.hasBacklogReport(ports.getMillis())))) {
             return LinkPool.Demand.DEFERRED;
         }
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
@@ -460,6 +478,9 @@ public final class Router {
                 handleOnlyLink(nowMillis);
             }
             pool.recordStatus(link, nowMillis);
+            if (status != null) {
+                link.credit.recordStatus(status, nowMillis);
+            }
             if (isNew
                     && (!hasHadReadyLink
                             || pool.getLinks().size() == 1
@@ -483,6 +504,9 @@ public final class Router {
         public void handleResponse(SubmitResponse response) {
             long nowMillis = ports.getMillis();
             link.inputMillis = nowMillis;
+            if (response.hasCredit()) {
+                link.credit.recordCredit(response.getCredit(), nowMillis);
+            }
             boolean isOverloaded = false;
             for (EnvelopeResult result : response.getResultsList()) {
                 EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;
@@ -497,7 +521,7 @@ public final class Router {
                     lossDetector.recordRejection(copy, nowMillis);
                 }
             }
-            if (isOverloaded || (response.getHasBacklog() && !isOrdered)) {
+            if (isOverloaded || (response.getHasBacklog() && !isOrdered && link.credit.isStanding())) {
                 congestion.recordReport(link, isOverloaded, nowMillis);
             }
             listener.handleEvent();

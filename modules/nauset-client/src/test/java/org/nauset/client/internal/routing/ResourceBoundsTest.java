@@ -15,10 +15,13 @@ class ResourceBoundsTest {
     private final StalledClusterPorts ports = new StalledClusterPorts();
 
     @Test
-    void refusesOnlyAfterTenSecondsWithoutAReceiptAndKeepsFewConnections() {
-        try (Gateway gateway = Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {})) {
-            // The idle minute before the first instruction does not count.
-            for (long timeMillis = 60_000; timeMillis <= 70_000; timeMillis += 100) {
+    void refusesOnlyAtTheConfiguredLimitDuringAPauseAndKeepsFewConnections() {
+        try (Gateway gateway = Gateway.open(
+                ports,
+                GatewaySettings.DEFAULTS.withMaxInFlightInstructions(121),
+                GatewayStart.FIRST_USE,
+                receipt -> {})) {
+            for (long timeMillis = 60_000; timeMillis <= 72_000; timeMillis += 100) {
                 ports.runUntil(timeMillis);
                 gateway.submit(Bytes.EMPTY);
             }
@@ -26,8 +29,8 @@ class ResourceBoundsTest {
 
             assertThatThrownBy(() -> gateway.submit(Bytes.EMPTY)).hasMessageStartingWith("OVERLOADED");
             assertThat(gateway.waitForCapacity()).isNotDone();
-            assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(4);
-            assertThat(gateway.getStatistics().inFlightCount()).isEqualTo(101);
+            assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(121);
+            assertThat(gateway.getStatistics().inFlightCount()).isEqualTo(121);
             assertThat(ports.getConnectionCount()).isEqualTo(7);
         }
     }

@@ -19,6 +19,7 @@ import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.SubmitResponse;
 
@@ -56,7 +57,10 @@ class ResponseLimitTest {
                 }
             };
 
-            ports.scheduleTask(0, () -> ports.openConnection(0, listener).sendEnvelopes(List.of(envelope)));
+            ports.scheduleTask(
+                    0,
+                    () -> ports.openConnection(0, listener)
+                            .sendEnvelopes(List.of(envelope), CreditRequest.getDefaultInstance()));
 
             assertThat(failure)
                     .succeedsWithin(FakeCluster.TIMEOUT)

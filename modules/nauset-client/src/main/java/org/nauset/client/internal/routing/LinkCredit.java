@@ -1,0 +1,119 @@
+package org.nauset.client.internal.routing;
+
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.grpc.CreditRequest;
+import org.nauset.protocol.grpc.GatewayStatus;
+
+/** What one link may send, as its validator has stated it. Without a statement there is no limit, as in release 0.3.0. */
+final class LinkCredit {
+    /** True if, in this step, only the lack of credit has kept an envelope off the link. */
+    boolean isNeeded;
+
+    private long sentCost;
+    private long limit = Long.MAX_VALUE;
+    private Credit.Supply supply = Credit.Supply.STANDING;
+    /** When the validator last stated the supply. */
+    private long updateMillis = ClusterTiming.DISTANT_PAST;
+
+    private long retryMillis = ClusterTiming.DISTANT_PAST;
+    private CreditRequest nextRequest = CreditRequest.getDefaultInstance();
+    private boolean isRequestDue;
+    private boolean hasOpenRequest;
+    private boolean hasStream;
+    private long requestMillis;
+
+    boolean hasCredit() {
+        return sentCost < limit;
+    }
+
+    boolean isStanding() {
+        return supply == Credit.Supply.STANDING;
+    }
+
+    boolean isUnlimited() {
+        return limit == Long.MAX_VALUE;
+    }
+
+    boolean isOlderThan(long minMillis) {
+        return !isUnlimited() && updateMillis < minMillis;
+    }
+
+    /** True if the validator has claimed an overload since minMillis, or has not withdrawn that for an open request. */
+    boolean claimsOverload(long minMillis) {
+        return supply == Credit.Supply.OVERLOADED && (hasOpenRequest || updateMillis >= minMillis);
+    }
+
+    boolean deniesOverload(long minMillis) {
+        return supply != Credit.Supply.OVERLOADED
+                && hasStream
+                && (updateMillis >= minMillis || (hasOpenRequest && !isStanding()));
+    }
+
+    /** True if a request from minMillis or later stays open after this step. */
+    boolean hasOpenRequest(long minMillis) {
+        return (isRequestDue ? nextRequest.getCost() != 0 : hasOpenRequest) && requestMillis >= minMillis;
+    }
+
+    /** True if the validator has not reacted to a request from before maxMillis. */
+    boolean isSilent(long maxMillis) {
+        return hasOpenRequest && isStanding() && requestMillis < maxMillis;
+    }
+
+    /** A validator that would give a new stream credit has room for at least one envelope on this one. */
+    void recordStatus(GatewayStatus status, long nowMillis) {
+        if (!hasStream && status.hasInitialCredit()) {
+            limit = status.getInitialCredit();
+        }
+        if (status.getInitialCredit() > 0 && !hasOpenRequest) {
+            supply = Credit.Supply.STANDING;
+            updateMillis = nowMillis;
+        }
+    }
+
+    void recordCredit(Credit credit, long nowMillis) {
+        limit = credit.getLimit();
+        supply = credit.getSupply();
+        updateMillis = nowMillis;
+        hasOpenRequest = hasOpenRequest && !hasCredit();
+    }
+
+    void addSentCost(int cost) {
+        sentCost += cost;
+        isRequestDue = true;
+    }
+
+    boolean mayRequest(long nowMillis) {
+        return nowMillis >= retryMillis && (isRequestDue || !hasOpenRequest);
+    }
+
+    void requestCredit(CreditRequest request, long nowMillis) {
+        nextRequest = request;
+        requestMillis = nowMillis;
+        isRequestDue = true;
+    }
+
+    /** Returns a grant that no envelope has used, because it keeps other gateways waiting. */
+    void returnUnusedGrant(long nextRequestMillis) {
+        if (!isStanding() && hasCredit() && !isRequestDue) {
+            isRequestDue = true;
+            retryMillis = nextRequestMillis;
+        }
+    }
+
+    boolean isRequestDue() {
+        return isRequestDue;
+    }
+
+    /** Call for each Submit request, which ends a grant and replaces an open request. */
+    CreditRequest takeRequest(boolean isLastOfStep) {
+        CreditRequest request = nextRequest;
+        nextRequest = CreditRequest.getDefaultInstance();
+        isRequestDue = false;
+        hasOpenRequest = request.getCost() != 0;
+        hasStream = true;
+        if (isLastOfStep && !isStanding()) {
+            limit = Math.min(limit, sentCost);
+        }
+        return request;
+    }
+}

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import org.nauset.protocol.api.CreditCost;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -177,13 +178,21 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     /** The router signs each envelope once a link has credit for it. */
     final void signBatches() {
+        router.recordArrivals(routeBatches(), ports.getMillis());
+        handleEvent();
+    }
+
+    /** Adds the batcher's envelopes to the router, and returns their cost. */
+    final long routeBatches() {
+        long cost = 0;
         long nowMillis = ports.getMillis();
         for (PendingEnvelope pending : batcher.takeEnvelopes()) {
             if (pending.openCount > 0) {
                 router.addEnvelope(pending.envelope, isResumed(pending.envelope), nowMillis);
+                cost += CreditCost.computeCost(pending.envelope);
             }
         }
-        handleEvent();
+        return cost;
     }
 
     /**

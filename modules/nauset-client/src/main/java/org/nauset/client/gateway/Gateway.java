@@ -186,6 +186,37 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
+     * Submits payload under the next sequence number once a validator has credit for it, which usually takes no round trip. Unlike
+     * {@link #submit(Bytes)}, it accepts nothing that an overload would delay, not even at its onset. An unordered gateway may
+     * number instructions in another order than that of the calls.
+     *
+     * @return completes on an event loop. If it fails or the caller completes it first, as with a timeout, the payload is never signed.
+     *     It fails with the errors of {@link #submit(Bytes)}; with OVERLOADED after about 1 s of an overload, or 30 s of an outage.
+     */
+    public CompletableFuture<Submission> submitAsync(Bytes payload) {
+        return submitAsync(payload, null, sequence -> {});
+    }
+
+    /**
+     * Like {@link #submitAsync(Bytes)}, with the arguments of {@link #submit(Bytes, Instant, LongConsumer)}.
+     *
+     * @param sequenceRecorder runs on an event loop, and must not block
+     */
+    public CompletableFuture<Submission> submitAsync(
+            Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
+        Attributes attributes = createAttributes(deadline);
+        CompletableFuture<Submission> result = new GuardedFuture<>();
+        try {
+            checkPayload(payload, DIGEST_PLACEHOLDER.withDeadlineMillis(attributes.getDeadlineMillis()));
+            driver.addOffer(new AdmissionQueue.Offer(
+                    GatewayStart.copyPayload(payload), attributes, sequenceRecorder, ports.getMillis(), result));
+        } catch (ClientException exception) {
+            result.completeExceptionally(exception);
+        }
+        return result;
+    }
+
+    /**
      * Submits payload under the application's sequence number. Repeating the call is safe: if the number is already
      * final, the outcome holds the original receipt. The application must submit or cancel every lower number.
      *

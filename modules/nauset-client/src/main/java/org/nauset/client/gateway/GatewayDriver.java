@@ -36,7 +36,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     /** The interval of steps while an activation may be all that the gateway waits for. */
     private static final long ACTIVATION_CHECK_MILLIS = 50;
 
-    /** The interval of steps while the gateway is limited or an envelope is this old. */
+    /** The interval of steps while an envelope is open. */
     private static final long REVIEW_INTERVAL_MILLIS = 2000;
 
     private static final long STALL_REPORT_MILLIS = 10_000;
@@ -55,13 +55,16 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     private final @Nullable RequestSorter sorter;
 
     private final ReceiptLookups lookups;
-    private final InFlightLimit inFlightLimit;
+    private final Admission admission;
 
     private final CompletableFuture<Void> connectionFuture = new CompletableFuture<>();
     private final CompletableFuture<ClientException> terminationFuture = new CompletableFuture<>();
 
-    /** Bounded by the in-flight limit. Guarded by this; non-empty only while a flush is scheduled. */
+    /** Bounded by the in-flight limit. Guarded by this. */
     private List<Request> requests = new ArrayList<>();
+
+    /** Guarded by this. */
+    private boolean isFlushScheduled;
 
     /** The result of the history check, or -1. */
     private long historyEndHeight = -1;
@@ -110,7 +113,8 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         startMillis = ports.getMillis();
         reviewMillis = startMillis;
         stallReportMillis = startMillis;
-        inFlightLimit = new InFlightLimit(startMillis);
+        admission = new Admission(settings, table, () -> !needsHistoryCheck(), this::routeAdmittedRequests);
+        router.setWaitingInstructions(admission);
         sorter = settings.isOrdered() ? new RequestSorter(firstSequence) : null;
         lookups = new ReceiptLookups(ports, this);
     }
@@ -119,9 +123,22 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     void addRequest(PendingInstruction instruction, boolean isCancellation) {
         synchronized (this) {
             requests.add(new Request(instruction, isCancellation));
-            if (requests.size() > 1) {
+        }
+        requestFlush();
+    }
+
+    /** Thread-safe. */
+    void addOffer(AdmissionQueue.Offer offer) {
+        admission.addOffer(offer);
+        requestFlush();
+    }
+
+    private void requestFlush() {
+        synchronized (this) {
+            if (isFlushScheduled) {
                 return;
             }
+            isFlushScheduled = true;
         }
         scheduleFlush();
     }
@@ -129,6 +146,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     @Override
     void handleClose(ClientException reason) {
         table.close(reason).forEach(instruction -> instruction.outcome.completeExceptionally(reason));
+        admission.close(reason);
         table.signalCapacity();
         connectionFuture.completeExceptionally(reason);
         terminationFuture.complete(reason);
@@ -291,12 +309,25 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         synchronized (this) {
             taken = requests;
             requests = new ArrayList<>();
+            isFlushScheduled = false;
         }
-        signRequests(sorter == null ? taken : sorter.sortRequests(taken, ports.getMillis()));
+        router.recordArrivals(admission.flushArrivals(), ports.getMillis());
+        if (admission.getCount() > 0 && needsHistoryCheck()) {
+            router.startHistoryCheck();
+        }
+        batchRequests(taken);
+        signBatches();
     }
 
-    private void signRequests(List<Request> taken) {
-        for (Request request : taken) {
+    private void routeAdmittedRequests(List<Request> admitted) {
+        if (!isClosed()) {
+            batchRequests(admitted);
+            routeBatches();
+        }
+    }
+
+    private void batchRequests(List<Request> taken) {
+        for (Request request : sorter == null ? taken : sorter.sortRequests(taken, ports.getMillis())) {
             PendingInstruction instruction = request.instruction();
             if (instruction.outcome.isDone() || revocation != null) {
                 continue;
@@ -319,7 +350,6 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
                 addToBatch(request);
             }
         }
-        signBatches();
     }
 
     /** A repeated number from firstSequence on has had its receipt. For a lower one there are only hints. */
@@ -366,7 +396,11 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             releaseHeldRequests();
             scheduleFlush();
         }
+        table.setLimit(router.computeInFlightLimit(nowMillis));
+        admission.refuseExpired(router.isOverloaded(nowMillis), nowMillis);
         long dueMillis = runRouterStep(heldRequests.size() + deferredRequests.size());
+        table.setLimit(router.computeInFlightLimit(nowMillis));
+        dueMillis = Math.min(dueMillis, admission.refuseExpired(router.isOverloaded(nowMillis), nowMillis));
         if (mayAwaitActivation()) {
             dueMillis = Math.min(dueMillis, nowMillis + ACTIVATION_CHECK_MILLIS);
         }
@@ -381,8 +415,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         if (waitedMillis >= REVIEW_INTERVAL_MILLIS && nowMillis - reviewMillis >= REVIEW_INTERVAL_MILLIS) {
             reviewLateInstructions(waitedMillis, nowMillis);
         }
-        boolean isLimited = table.updateLimit(inFlightLimit, router, nowMillis);
-        if (isLimited || waitedMillis > 0) {
+        if (waitedMillis > 0) {
             dueMillis = Math.min(dueMillis, nowMillis + REVIEW_INTERVAL_MILLIS);
         }
         dueMillis = Math.min(dueMillis, lookups.runStep(nowMillis));
@@ -398,7 +431,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     private boolean mayAwaitActivation() {
         ClientException error = getLastError();
         return batcher.getFormat() == WireFormat.V1
-                && (!heldRequests.isEmpty() || (error != null && error.getCode() == ErrorCode.MALFORMED));
+                && (!heldRequests.isEmpty() || (needsHistoryCheck() && admission.getCount() > 0) || (error != null && error.getCode() == ErrorCode.MALFORMED));
     }
 
     /** An activation invalidates every envelope of the earlier format, so each open one is signed again under the same numbers. */
@@ -503,6 +536,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         deferredRequests.clear();
         lookups.recordRevocation(receipt.leaf().ordinal());
         table.stopAdding(createRevocationError(receipt)).forEach(this::decideClosedSequence);
+        admission.close(createRevocationError(receipt));
         table.signalCapacity();
     }
 
@@ -516,7 +550,6 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     private @Nullable PendingInstruction removeInstruction(long sequence, @Nullable Receipt streamedReceipt) {
         PendingInstruction instruction = table.removeInstruction(sequence);
         if (instruction != null) {
-            inFlightLimit.recordOutcome(ports.getMillis());
             lookups.removeSequence(sequence);
             deferredRequests.remove(sequence);
             releaseEnvelope(instruction.envelope, streamedReceipt);

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.Bytes;
@@ -21,7 +20,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 /** The open instructions of one gateway: the only state that application threads and the event loop share. */
 final class InstructionTable {
     /** Bounds a gateway's heap at twice this, for the payloads and their envelopes. */
-    private static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
+    static final long MAX_IN_FLIGHT_BYTES = 64 << 20;
 
     private static final int RETRY_DELAY_MILLIS = 100;
 
@@ -146,15 +145,22 @@ final class InstructionTable {
         return instructions.isEmpty();
     }
 
-    /** Returns whether the limit is below the configured one. */
-    synchronized boolean updateLimit(InFlightLimit inFlightLimit, Router router, long nowMillis) {
-        limit = Math.min(
-                maxLimit,
-                Math.min(
-                        router.computeInFlightLimit(nowMillis),
-                        inFlightLimit.computeLimit(
-                                instructions.size(), refusedCount, router.expectsBacklog(nowMillis), nowMillis)));
-        return limit < maxLimit;
+    synchronized void setLimit(int adaptiveLimit) {
+        limit = Math.min(maxLimit, adaptiveLimit);
+    }
+
+    synchronized boolean canAddNext() {
+        return closeReason == null && hasCapacity(nextSequence);
+    }
+
+    /** Counts instructions that get no number, and returns their error. */
+    synchronized ClientException recordRefusals(int count, String cause) {
+        if (closeReason != null) {
+            return closeReason;
+        }
+        refusedCount += count;
+        return new ClientException(ApiErrors.createError(
+                ErrorCode.OVERLOADED, cause + "; the instruction was not signed", RETRY_DELAY_MILLIS));
     }
 
     /** Lowest first. */
@@ -221,13 +227,8 @@ final class InstructionTable {
                         || (usedSequences.encloses(Range.closedOpen(-1L, sequence))
                                 && !usedSequences.contains(sequence)));
         if (!mayFillGap && !hasCapacity(sequence)) {
-            refusedCount++;
-            throw new ClientException(ApiErrors.createError(
-                    ErrorCode.OVERLOADED,
-                    "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes
-                            + " and lowestOpenSequence=" + getLowestSequence(sequence)
-                            + " is at the gateway's limit; the instruction was not signed",
-                    RETRY_DELAY_MILLIS));
+            throw recordRefusals(1, "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes
+                            + " and lowestOpenSequence=" + getLowestSequence(sequence) + " is at the gateway's limit");
         }
     }
 

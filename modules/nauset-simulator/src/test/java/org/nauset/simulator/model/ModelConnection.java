@@ -26,7 +26,7 @@ import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.simulator.model.ModelScenario.Incident;
 
 /** Both ends of one connection, with the network delay between them and the validator's processor costs. */
-final class ModelConnection implements GatewayConnection {
+final class ModelConnection implements GatewayConnection, OutcomeListener, CreditAccount.Listener {
     /** Processor milliseconds. A request and its receipt cost 0.21 together. */
     private static final double READ_COST = 0.11;
 

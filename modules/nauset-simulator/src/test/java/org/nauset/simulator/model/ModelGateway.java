@@ -59,6 +59,7 @@ final class ModelGateway implements GatewayPorts {
     private Gateway gateway;
     private long nextOrdinal;
     private long nextSequence;
+    private boolean isRestarting;
 
     ModelGateway(ModelCluster cluster, int gatewayIndex, int memberIndex, boolean isOrdered) {
         identity = new ClientIdentity(
@@ -81,22 +82,36 @@ final class ModelGateway implements GatewayPorts {
     }
 
     void restartGateway() {
+        isRestarting = true;
         gateway.close();
+        isRestarting = false;
         gateway = openGateway();
     }
 
     void submitInstruction() {
+        long scheduledMillis = getMillis();
+        cluster.measurements.openCount++;
+        CompletableFuture<Submission> result;
         try {
-            Submission submission = cluster.scenario.suppliesSequences()
-                    ? gateway.submit(nextSequence, PAYLOAD)
-                    : gateway.submit(PAYLOAD);
-            nextSequence = submission.sequence() + 1;
-            submissionMillis.put(nextSequence - 1, getMillis());
-            cluster.measurements.openCount++;
+            result = cluster.scenario.suppliesSequences()
+                    ? CompletableFuture.completedFuture(gateway.submit(nextSequence, PAYLOAD))
+                    : cluster.scenario.variation().submitsSynchronously()
+                            ? CompletableFuture.completedFuture(gateway.submit(PAYLOAD))
+                            : gateway.submitAsync(PAYLOAD);
         } catch (ClientException exception) {
-            Preconditions.checkState(exception.getCode() == ErrorCode.OVERLOADED, exception);
-            cluster.measurements.recordRefusal(memberIndex);
+            result = CompletableFuture.failedFuture(exception);
         }
+        var _ = result.whenComplete((submission, failure) -> {
+            if (failure == null) {
+                nextSequence = submission.sequence() + 1;
+                submissionMillis.put(submission.sequence(), scheduledMillis);
+            } else if (failure instanceof ClientException exception && exception.getCode() == ErrorCode.OVERLOADED) {
+                cluster.measurements.recordRefusal(memberIndex);
+            } else if (isRestarting) {
+                // The instruction has no number, so it is in no journal.
+                cluster.measurements.openCount--;
+            }
+        });
     }
 
     long getLatencyMillis() {

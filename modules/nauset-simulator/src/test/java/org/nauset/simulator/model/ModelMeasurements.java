@@ -68,6 +68,7 @@ final class ModelMeasurements {
     }
 
     void recordRefusal(int memberIndex) {
+        openCount--;
         refusedCount += scenario.isWithinShare(memberIndex) ? 1 : 0;
     }
 

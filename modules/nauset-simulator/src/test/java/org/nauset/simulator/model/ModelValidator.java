@@ -22,7 +22,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.simulator.model.ModelScenario.Incident;
 
-/** A validator's submission queue, which is fair among members, its units and its lies to gateways. */
+/** A validator around the production admission code: its handshakes, its units and its lies to gateways. */
 final class ModelValidator {
     /** Processor milliseconds. */
     private static final double SIGNATURE_COST = 0.05;

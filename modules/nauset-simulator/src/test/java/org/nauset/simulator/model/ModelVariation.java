@@ -8,8 +8,8 @@ import org.nauset.simulator.model.ModelScenario.Incident;
  * @param secondIncident a fault or cold start that begins with the incident
  * @param processorSlowdown multiplies all processor time from the onset
  */
-record ModelVariation(Incident secondIncident, double processorSlowdown, LiarCredit liarCredit, CreditUse creditUse) {
-    static final ModelVariation NONE = new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED);
+record ModelVariation(Incident secondIncident, double processorSlowdown, LiarCredit liarCredit, CreditUse creditUse, boolean submitsSynchronously) {
+    static final ModelVariation NONE = new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false);
 
     /** How a lying validator answers a request for credit. */
     enum LiarCredit {
@@ -31,18 +31,22 @@ record ModelVariation(Incident secondIncident, double processorSlowdown, LiarCre
     }
 
     ModelVariation withSecondIncident(Incident incident) {
-        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse);
+        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse, submitsSynchronously);
     }
 
     ModelVariation withProcessorSlowdown(double slowdown) {
-        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse);
+        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse, submitsSynchronously);
     }
 
     ModelVariation withLiarCredit(LiarCredit credit) {
-        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse);
+        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse, submitsSynchronously);
     }
 
     ModelVariation withCreditUse(CreditUse use) {
-        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use);
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use, submitsSynchronously);
+    }
+
+    ModelVariation withSynchronousSubmit() {
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, true);
     }
 }

@@ -1,7 +1,16 @@
 package org.nauset.client.internal.routing;
 
-/** The gateway's parameters for credit and refusal. journal/credit.md has the measurements behind them. */
-final class FlowParameters {
+/** The gateway's parameters for credit and refusal. docs/failover.md has the rules, and journal/credit.md the measurements. */
+public final class FlowParameters {
+    /** An instruction that has waited this long for admission is overdue. Validators need the rest of the promised latency. */
+    public static final long ADMISSION_MILLIS = Long.getLong("adm", 1000);
+
+    /** Without an overload, an instruction waits this long for admission, which outlasts a restart of the cluster. */
+    public static final long MAX_ADMISSION_MILLIS = 30_000;
+
+    /** A grant that takes longer shows that timely instructions of other gateways wait, so overdue ones must not use it. */
+    static final long PROMPT_GRANT_MILLIS = Long.getLong("prompt", 500);
+
     /** A validator forgets an unused grant after this time. A statement or an open request of that age says little. */
     static final long CREDIT_VALIDITY_MILLIS = 1000;
 
@@ -18,34 +27,31 @@ final class FlowParameters {
     static final long COST_PER_REQUEST = 16 << 10;
 
     /** A request also covers what will arrive in this time, so that one grant empties the queue. */
-    static final long LOOKAHEAD_MILLIS = 500;
+    static final long LOOKAHEAD_MILLIS = Long.getLong("look", 1000);
 
     /** The same for a gateway whose instructions are too rare to predict: about five payments. */
     static final long MIN_REQUEST_COST = 2 << 10;
 
-    /** A gateway that exhausts its credit at this multiple of its usual rate suspects an overload, not a faulty link. */
-    static final long SURGE_FACTOR = 2;
-
-    /** Beyond the round trip, a validator that has CPU time answers within this time. */
-    static final long ANSWER_MILLIS = 100;
+    /** By this wait, all links have been asked for credit and have answered. */
+    static final long CLAIM_WAIT_MILLIS = Long.getLong("claim", 700);
 
     /** A validator's statement on overload counts for this long, which spans a slow gateway's requests. */
     static final long CLAIM_VALIDITY_MILLIS = 3000;
 
-    /** An overload ends this long after it was last confirmed. The limit itself empties the queue for a moment. */
+    /** An overload ends this long after it was last confirmed. Refusals empty the queue for a moment. */
     static final long OVERLOAD_HOLD_MILLIS = 2000;
 
-    /** Receipts arrive in batches, so their rate is measured over this time. */
-    static final long RATE_MILLIS = 2000;
+    /** A failover starts to reduce a backlog within this time, so one that grows for longer is an overload. */
+    static final long BACKLOG_GROWTH_MILLIS = 4000;
 
-    /** Under overload a gateway keeps this much of its receipt rate open. The latency's p99 is about twice that. */
-    static final long OVERLOAD_LATENCY_MILLIS = 1600;
+    /** Under overload a gateway keeps this much of its receipt rate in flight. */
+    static final long OVERLOAD_LATENCY_MILLIS = Long.getLong("olat", 2000);
 
     /** Added to that limit, so that a rate can grow from zero. */
-    static final long MIN_OPEN_INSTRUCTION_COUNT = 3;
+    static final int MIN_IN_FLIGHT_COUNT = 4;
 
     /** Under overload, instructions are collected for this long, because a request costs as much CPU time as ten of them. */
-    static final long OVERLOAD_FLUSH_MILLIS = 250;
+    static final long OVERLOAD_FLUSH_MILLIS = Long.getLong("oflush", 250);
 
     static final long PROMISED_LATENCY_MILLIS = 3000;
 

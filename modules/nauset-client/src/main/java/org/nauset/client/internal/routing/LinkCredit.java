@@ -22,8 +22,20 @@ final class LinkCredit {
     private boolean hasStream;
     private long requestMillis;
 
+    /** The first of the requests that have replaced each other without a grant. */
+    private long firstRequestMillis;
+
     boolean hasCredit() {
         return sentCost < limit;
+    }
+
+    long getRemainingCost() {
+        return limit - sentCost;
+    }
+
+    /** True for standing credit, and for a grant that has followed its request quickly. */
+    boolean isPrompt() {
+        return isStanding() || updateMillis - firstRequestMillis <= FlowParameters.PROMPT_GRANT_MILLIS;
     }
 
     boolean isStanding() {
@@ -49,14 +61,13 @@ final class LinkCredit {
                 && (updateMillis >= minMillis || (hasOpenRequest && !isStanding()));
     }
 
+    boolean awaitsPassingShortage() {
+        return hasOpenRequest && supply == Credit.Supply.SCARCE;
+    }
+
     /** True if a request from minMillis or later stays open after this step. */
     boolean hasOpenRequest(long minMillis) {
         return (isRequestDue ? nextRequest.getCost() != 0 : hasOpenRequest) && requestMillis >= minMillis;
-    }
-
-    /** True if the validator has not reacted to a request from before maxMillis. */
-    boolean isSilent(long maxMillis) {
-        return hasOpenRequest && isStanding() && requestMillis < maxMillis;
     }
 
     /** A validator that would give a new stream credit has room for at least one envelope on this one. */
@@ -87,6 +98,7 @@ final class LinkCredit {
     }
 
     void requestCredit(CreditRequest request, long nowMillis) {
+        firstRequestMillis = hasOpenRequest ? firstRequestMillis : nowMillis;
         nextRequest = request;
         requestMillis = nowMillis;
         isRequestDue = true;

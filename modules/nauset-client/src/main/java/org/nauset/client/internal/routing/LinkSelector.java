@@ -128,15 +128,15 @@ final class LinkSelector {
      * @param usesSuspects true after a timeout without any receipt, unless another link is about to become usable
      */
     @Nullable
-    Link selectLink(RoutedEnvelope envelope, boolean usesSuspects, long nowMillis) {
+    Link selectLink(SendHistory envelope, boolean usesSuspects, long nowMillis) {
         if (runLink != null && isOrdered && runLink.findOldestCopy() != null) {
             prepareTrial(nowMillis);
             if (isDraining
-                    || (isTrialReady && trialLink != null && requester.checkCredit(trialLink, nowMillis))
+                    || (isTrialReady && trialLink != null && requester.checkCredit(trialLink, envelope, nowMillis))
                     || !runLink.window.hasRoom(nowMillis)) {
                 return null;
             }
-            if (requester.checkCredit(runLink, nowMillis)) {
+            if (requester.checkCredit(runLink, envelope, nowMillis)) {
                 return runLink;
             }
             leaveIfOthersHaveCredit(runLink, envelope, nowMillis);
@@ -148,7 +148,7 @@ final class LinkSelector {
                 && runLink.getState() == runLinkState
                 && runLink.window.hasRoom(nowMillis)
                 && isWithinRiskLimit(runLink, nowMillis)
-                && requester.checkCredit(runLink, nowMillis)
+                && requester.checkCredit(runLink, envelope, nowMillis)
                 && (primary != null || ++runLength < MAX_SEARCH_RUN_LENGTH)) {
             return runLink;
         }
@@ -157,7 +157,7 @@ final class LinkSelector {
         if (trialLink != null
                 && isTrialReady
                 && (isOrdered || envelope.copies.isEmpty())
-                && requester.checkCredit(trialLink, nowMillis)) {
+                && requester.checkCredit(trialLink, envelope, nowMillis)) {
             runLink = trialLink;
             runLink.isOnTrial = true;
             runEndMillis = nowMillis;
@@ -176,7 +176,7 @@ final class LinkSelector {
                     && isProven(link, nowMillis)
                     && envelope.findCopy(link) == null
                     && link.window.hasRoomForRun(nowMillis)
-                    && requester.checkCredit(link, nowMillis));
+                    && requester.checkCredit(link, envelope, nowMillis));
         }
         if (runLink == null && !isOrdered && timing.isClusterFull() && pool.countRefusingLinks(nowMillis) == 0) {
             // Queues of unequal length make honest links suspect, and an envelope that waits here gets no fair share.
@@ -185,7 +185,7 @@ final class LinkSelector {
                     && isWithinRiskLimit(link, nowMillis)
                     && envelope.findCopy(link) == null
                     && link.window.hasRoomForRun(nowMillis)
-                    && requester.checkCredit(link, nowMillis));
+                    && requester.checkCredit(link, envelope, nowMillis));
         }
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
@@ -197,7 +197,7 @@ final class LinkSelector {
                     && link.isIdle()
                     && !link.isAwaitingStatus()
                     && link.window.hasRoom(nowMillis)
-                    && requester.checkCredit(link, nowMillis));
+                    && requester.checkCredit(link, envelope, nowMillis));
         }
         if (runLink != null) {
             runLinkState = runLink.getState();
@@ -207,7 +207,7 @@ final class LinkSelector {
 
     /** While searching, a link besides the one just selected, for the second copy of a probe. */
     @Nullable
-    Link selectSecondLink(RoutedEnvelope envelope, long nowMillis) {
+    Link selectSecondLink(SendHistory envelope, long nowMillis) {
         if (secondLink == null || !secondLink.isReady() || !secondLink.window.hasRoom(nowMillis)) {
             secondLink = primary == null ? selectReadyLink(envelope, runLink, nowMillis) : null;
         }
@@ -215,10 +215,10 @@ final class LinkSelector {
     }
 
     /** An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. */
-    private void leaveIfOthersHaveCredit(Link link, RoutedEnvelope envelope, long nowMillis) {
+    private void leaveIfOthersHaveCredit(Link link, SendHistory envelope, long nowMillis) {
         if (nowMillis - envelope.startMillis >= FlowParameters.HEDGE_MILLIS
                 && pool.findNearest(other ->
-                                other.isReady() && requester.checkCredit(other, nowMillis) && other.credit.isStanding())
+                                other.isReady() && requester.checkCredit(other, envelope, nowMillis) && other.credit.isStanding())
                         != null
                 && !link.credit.isStanding()) {
             link.window.extendPause(nowMillis + 2 * timing.getTimeoutMillis());
@@ -228,14 +228,14 @@ final class LinkSelector {
     }
 
     /** The primary or the next candidate, or else the nearest link with room. */
-    private @Nullable Link selectReadyLink(RoutedEnvelope envelope, @Nullable Link excluded, long nowMillis) {
+    private @Nullable Link selectReadyLink(SendHistory envelope, @Nullable Link excluded, long nowMillis) {
         Predicate<Link> isEligible = link -> link.isReady()
                 && !link.isOnTrial
                 && !link.equals(excluded)
                 && (link.equals(primary) || !link.isAwaitingStatus())
                 && isWithinRiskLimit(link, nowMillis)
                 && link.window.hasRoomForRun(nowMillis)
-                && requester.checkCredit(link, nowMillis);
+                && requester.checkCredit(link, envelope, nowMillis);
         if (primary != null) {
             Link lightlyLoaded =
                     envelope.copies.isEmpty() ? findLightlyLoadedLink(primary, isEligible, nowMillis) : null;
@@ -296,14 +296,14 @@ final class LinkSelector {
 
     /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate, and
      * now and then exceed a full window, or they would always return to the link that they have just left. */
-    private @Nullable Link selectSuspect(RoutedEnvelope envelope, long nowMillis) {
+    private @Nullable Link selectSuspect(SendHistory envelope, long nowMillis) {
         return pool.getLinks().stream()
                 .filter(link -> link.isSuspect()
                         && !link.isAwaitingStatus()
                         && (link.window.hasRoomForRun(nowMillis)
                                 || (envelope.wasSent
                                         && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis()))
-                        && requester.checkCredit(link, nowMillis))
+                        && requester.checkCredit(link, envelope, nowMillis))
                 .min(
                         envelope.copies.isEmpty()
                                 ? Comparator.comparing(Link::getState)

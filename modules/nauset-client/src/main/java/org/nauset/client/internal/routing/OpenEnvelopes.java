@@ -30,6 +30,7 @@ final class OpenEnvelopes {
 
     private long sizeBytes;
     private long queuedCost;
+    private long instructionCount;
     private long resentCount;
 
     /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
@@ -39,6 +40,7 @@ final class OpenEnvelopes {
             queueEnvelope(routed);
             newestSequence = Math.max(newestSequence, envelope.getFirstSequence());
             sizeBytes += routed.getSizeBytes();
+            instructionCount += routed.getInstructionCount();
         }
     }
 
@@ -53,6 +55,7 @@ final class OpenEnvelopes {
         routed.isFinished = true;
         setQueued(routed, false);
         sizeBytes -= routed.getSizeBytes();
+        instructionCount -= routed.getInstructionCount();
         return routed;
     }
 
@@ -76,6 +79,10 @@ final class OpenEnvelopes {
 
     long getSizeBytes() {
         return sizeBytes;
+    }
+
+    long getInstructionCount() {
+        return instructionCount;
     }
 
     long getQueuedCost() {

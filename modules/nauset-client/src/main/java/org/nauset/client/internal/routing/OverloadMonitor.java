@@ -1,160 +1,102 @@
 package org.nauset.client.internal.routing;
 
-import static org.nauset.client.internal.routing.FlowParameters.ANSWER_MILLIS;
+import static org.nauset.client.internal.routing.FlowParameters.BACKLOG_GROWTH_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.CLAIM_VALIDITY_MILLIS;
-import static org.nauset.client.internal.routing.FlowParameters.CREDIT_VALIDITY_MILLIS;
-import static org.nauset.client.internal.routing.FlowParameters.LOOKAHEAD_MILLIS;
-import static org.nauset.client.internal.routing.FlowParameters.MIN_OPEN_INSTRUCTION_COUNT;
+import static org.nauset.client.internal.routing.FlowParameters.CLAIM_WAIT_MILLIS;
+import static org.nauset.client.internal.routing.FlowParameters.MIN_IN_FLIGHT_COUNT;
 import static org.nauset.client.internal.routing.FlowParameters.OVERLOAD_HOLD_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.OVERLOAD_LATENCY_MILLIS;
-import static org.nauset.client.internal.routing.FlowParameters.RATE_MILLIS;
-import static org.nauset.client.internal.routing.FlowParameters.SURGE_FACTOR;
+import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
 
 /**
- * Decides whether the gateway is overloaded, and how many instructions it may then have open. Liars can claim an overload, so a
- * claim counts only once all links have been asked for credit, and none has given enough.
+ * Decides whether the gateway is overloaded, and must refuse instructions. Usually its validators say so. The growth of its own
+ * backlog shows what they cannot: a narrow uplink, the gateway's own limits, and validators that know no credit.
  */
 final class OverloadMonitor {
-    private static final int RATE_PERIOD_COUNT = 16;
-    private static final int LOOKAHEAD_PERIOD_COUNT = 5;
-    private static final int USUAL_PERIOD_COUNT = 20;
+    private static final int RATE_PERIOD_COUNT = 24;
 
-    private final LinkPool pool;
-    private final ClusterTiming timing;
-    private final OpenEnvelopes envelopes;
-    private final SlidingCounter finalInstructions =
-            new SlidingCounter(RATE_PERIOD_COUNT, RATE_MILLIS / RATE_PERIOD_COUNT);
-    private final SlidingCounter recentCost =
-            new SlidingCounter(LOOKAHEAD_PERIOD_COUNT, LOOKAHEAD_MILLIS / LOOKAHEAD_PERIOD_COUNT);
-    private final SlidingCounter usualCost = new SlidingCounter(USUAL_PERIOD_COUNT, LOOKAHEAD_MILLIS);
-    /** When the links were last asked because of a claim. */
-    private long pollMillis = ClusterTiming.DISTANT_PAST;
+    private final SlidingCounter recentReceipts =
+            new SlidingCounter(RATE_PERIOD_COUNT, PROMISED_LATENCY_MILLIS / RATE_PERIOD_COUNT);
 
-    private long overloadEndMillis = ClusterTiming.DISTANT_PAST;
+    private long claimEndMillis = ClusterTiming.DISTANT_PAST;
+    private long growthEndMillis = ClusterTiming.DISTANT_PAST;
 
-    OverloadMonitor(LinkPool pool, OpenEnvelopes envelopes, ClusterTiming timing) {
-        this.timing = timing;
-        this.pool = pool;
-        this.envelopes = envelopes;
-    }
+    private boolean hasNewReceipt;
+    private long receiptMillis = ClusterTiming.DISTANT_PAST;
+    private long receiptGapMillis;
+
+    /** The backlog when it began to grow, or Long.MAX_VALUE while it is not excessive. */
+    private long referenceCount = Long.MAX_VALUE;
+
+    private long growthMillis;
 
     boolean isOverloaded(long nowMillis) {
-        return nowMillis < overloadEndMillis;
+        return nowMillis < Math.max(claimEndMillis, growthEndMillis);
     }
 
-    /** When the overload ends without a further claim, or Long.MAX_VALUE if there is none. */
+    /** When the overload ends without further evidence, or Long.MAX_VALUE if there is none. */
     long getEndMillis(long nowMillis) {
-        return isOverloaded(nowMillis) ? overloadEndMillis : Long.MAX_VALUE;
-    }
-
-    /** True if the gateway is overloaded, or would be if its validators did not keep up with it. */
-    boolean needsLargeBatches(long nowMillis) {
-        return isOverloaded(nowMillis)
-                || pool.countLinks(link -> claimsOverload(link, nowMillis))
-                        > Math.max(1, countDenials(nowMillis - CLAIM_VALIDITY_MILLIS));
-    }
-
-    /** True if the link must be asked for credit to confirm or refute a claim, even if no envelope would use it. */
-    boolean needsStatement(Link link, long nowMillis) {
-        return nowMillis == pollMillis
-                && link.credit.isOlderThan(nowMillis - ANSWER_MILLIS)
-                && !claimsOverload(link, nowMillis);
+        return isOverloaded(nowMillis) ? Math.max(claimEndMillis, growthEndMillis) : Long.MAX_VALUE;
     }
 
     /** Returns Integer.MAX_VALUE if there is no limit. */
     int computeInFlightLimit(long nowMillis) {
         return isOverloaded(nowMillis)
-                ? (int) (MIN_OPEN_INSTRUCTION_COUNT
-                        + finalInstructions.getSum(nowMillis) * OVERLOAD_LATENCY_MILLIS / RATE_MILLIS)
+                ? (int) (MIN_IN_FLIGHT_COUNT
+                        + recentReceipts.getSum(nowMillis) * OVERLOAD_LATENCY_MILLIS / PROMISED_LATENCY_MILLIS)
                 : Integer.MAX_VALUE;
     }
 
-    void recordNewCost(int cost, long nowMillis) {
-        recentCost.addCount(cost, nowMillis);
-        usualCost.addCount(cost, nowMillis);
+    void recordReceipts(int instructionCount, long nowMillis) {
+        recentReceipts.addCount(instructionCount, nowMillis);
+        hasNewReceipt = true;
     }
 
-    /** What the application has added in the last LOOKAHEAD_MILLIS. */
-    long getRecentCost(long nowMillis) {
-        return recentCost.getSum(nowMillis);
-    }
-
-    boolean isSurge(long nowMillis) {
-        return getRecentCost(nowMillis) * USUAL_PERIOD_COUNT > SURGE_FACTOR * usualCost.getSum(nowMillis);
-    }
-
-    void recordFinalEnvelope(RoutedEnvelope envelope, long nowMillis) {
-        finalInstructions.addCount(envelope.getInstructionCount(), nowMillis);
-    }
-
-    /** Call after the links have taken their envelopes. */
-    void reviewClaims(long nowMillis) {
-        RoutedEnvelope next = envelopes.peekQueued();
-        boolean isWaiting = next != null && (isOverloaded(nowMillis) || nowMillis - next.addedMillis >= ANSWER_MILLIS);
-        int claimCount = isWaiting ? pool.countLinks(link -> claimsOverload(link, nowMillis)) : 0;
-        if (next == null || claimCount == 0) {
-            return;
-        }
-        if (!isOverloaded(nowMillis) && !(hasPollFailed(next, nowMillis) && isLatencyAtRisk(nowMillis))) {
-            return;
-        }
-        long minMillis = Math.max(pollMillis - ANSWER_MILLIS, nowMillis - CLAIM_VALIDITY_MILLIS);
-        if (pool.findNearest(link -> link.credit.isStanding()
-                        && !link.isSuspect()
-                        && !isSilent(link, nowMillis)
-                        && link.credit.deniesOverload(minMillis))
-                != null) {
-            return;
-        }
-        int silentCount = pool.countLinks(link -> isSilent(link, nowMillis));
-        if (claimCount + silentCount
-                > Math.max(1, countDenials(Math.max(pollMillis - ANSWER_MILLIS, nowMillis - CREDIT_VALIDITY_MILLIS)))) {
-            overloadEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
+    /**
+     * Liars can claim an overload, so claims count only while no link takes the waiting instructions.
+     *
+     * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
+     */
+    void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
+        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS) && hasClaimMajority(pool, nowMillis)) {
+            claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
     }
 
-    /** Starts a poll if one is due. It has failed if next still waits after all answers, and none of them was standing credit. */
-    private boolean hasPollFailed(RoutedEnvelope next, long nowMillis) {
-        if (nowMillis - pollMillis >= CREDIT_VALIDITY_MILLIS) {
-            pollMillis = nowMillis;
-        }
-        long startMillis = Math.max(pollMillis, next.addedMillis);
-        return pool.findNearest(link -> startMillis > computeAnsweredMillis(link, nowMillis)
-                        || (link.credit.isStanding()
-                                && link.credit.hasCredit()
-                                && link.credit.deniesOverload(pollMillis - ANSWER_MILLIS)))
-                == null;
-    }
-
-    /** At its usual rate, a gateway's backlog grows slowly enough to wait out a short shortage. */
-    private boolean isLatencyAtRisk(long nowMillis) {
-        RoutedEnvelope oldest = envelopes.findOldest();
-        return isSurge(nowMillis) || (oldest != null && nowMillis - oldest.addedMillis >= OVERLOAD_LATENCY_MILLIS);
-    }
-
-    private int countDenials(long minMillis) {
-        return pool.countLinks(link -> link.credit.deniesOverload(minMillis));
-    }
-
-    /** A validator without CPU time cannot even claim an overload. */
-    private static boolean isSilent(Link link, long nowMillis) {
-        return link.getState() == Link.State.CONNECTING
-                ? link.getStateMillis() < nowMillis - CREDIT_VALIDITY_MILLIS
-                : link.credit.isSilent(computeAnsweredMillis(link, nowMillis));
-    }
-
-    /** The link should have answered every request from before this time. */
-    private static long computeAnsweredMillis(Link link, long nowMillis) {
-        return nowMillis - (link.getState() == Link.State.CONNECTING ? 0 : link.getRoundTripMillis()) - ANSWER_MILLIS;
-    }
-
-    /** A validator that knows no credit refuses envelopes instead. */
-    private boolean claimsOverload(Link link, long nowMillis) {
+    static boolean hasClaimMajority(LinkPool pool, long nowMillis) {
         long minMillis = nowMillis - CLAIM_VALIDITY_MILLIS;
-        return link.credit.claimsOverload(minMillis)
-                || (link.credit.isUnlimited()
-                        && timing.isClusterFull()
-                        && !timing.isRecovering(nowMillis)
-                        && link.overloadMillis >= minMillis);
+        int claimCount = pool.countLinks(link -> link.credit.claimsOverload(minMillis));
+        return claimCount >= Math.min(2, pool.getLinks().size())
+                && claimCount > pool.countLinks(link -> link.credit.deniesOverload(minMillis));
+    }
+
+    /**
+     * Only time with receipts counts, and a gap for no longer than the previous one, so a pause is no overload.
+     *
+     * @param backlogCount the instructions that wait or are in flight
+     * @param ageMillis that of the oldest one
+     * @param expectsBacklog true if slow blocks or validators that report a passing shortage explain it for a while
+     */
+    void reviewBacklog(long backlogCount, long ageMillis, boolean expectsBacklog, long nowMillis) {
+        if (nowMillis < growthEndMillis && backlogCount >= computeInFlightLimit(nowMillis)) {
+            growthEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
+        }
+        if (!hasNewReceipt || nowMillis == receiptMillis) {
+            return;
+        }
+        long previousGapMillis = receiptGapMillis;
+        receiptGapMillis = Math.min(BACKLOG_GROWTH_MILLIS / 2, nowMillis - receiptMillis);
+        receiptMillis = nowMillis;
+        hasNewReceipt = false;
+        boolean isExcessive = backlogCount > recentReceipts.getSum(nowMillis) + MIN_IN_FLIGHT_COUNT;
+        if (!isExcessive || backlogCount < referenceCount) {
+            referenceCount = isExcessive ? backlogCount : Long.MAX_VALUE;
+            growthMillis = 0;
+            return;
+        }
+        growthMillis += Math.min(previousGapMillis, receiptGapMillis);
+        if (ageMillis > PROMISED_LATENCY_MILLIS && growthMillis >= BACKLOG_GROWTH_MILLIS * (expectsBacklog ? 3 : 1)) {
+            growthEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
+        }
     }
 }

@@ -8,7 +8,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 
 /** An envelope that the router sends until it is final or withdrawn. */
-final class RoutedEnvelope {
+final class RoutedEnvelope extends SendHistory {
     /** Without a signature. */
     final Envelope envelope;
 
@@ -26,27 +26,21 @@ final class RoutedEnvelope {
     final boolean isResumed;
 
     final long addedMillis;
-    /** When it was first sent, and until then addedMillis. */
-    long startMillis;
-    /** The copies that a validator may still include, oldest first. */
-    final List<EnvelopeCopy> copies = new ArrayList<>(1);
-
     /** If true, the next transmission goes over two links. */
     boolean needsTwoCopies;
 
     /** True if it has waited through an outage, and yields to envelopes that can still be final in time. */
     boolean isDeferred;
 
-    boolean wasSent;
     boolean isFinished;
 
     RoutedEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
+        super(nowMillis, false);
         creditCost = CreditCost.computeCost(envelope);
         this.isResumed = isResumed;
         this.envelope = envelope;
         key = computeKey(envelope);
         addedMillis = nowMillis;
-        startMillis = nowMillis;
     }
 
     static long computeKey(Envelope envelope) {
@@ -77,17 +71,4 @@ final class RoutedEnvelope {
                 || !envelope.getSessionId().isNone();
     }
 
-    boolean isInFlight() {
-        return copies.stream().anyMatch(copy -> copy.state == EnvelopeCopy.State.IN_FLIGHT);
-    }
-
-    @Nullable
-    EnvelopeCopy findCopy(Link link) {
-        for (EnvelopeCopy copy : copies) {
-            if (copy.link.equals(link)) {
-                return copy;
-            }
-        }
-        return null;
-    }
 }

@@ -73,6 +73,7 @@ public final class Router {
     private final CreditRequester requester;
     private final RequestSender sender;
     private final OverloadMonitor overload;
+    private WaitingInstructions waiting = WaitingInstructions.NONE;
     private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
     private @Nullable HistoryCheck historyCheck;
@@ -99,10 +100,23 @@ public final class Router {
                 this::handleClosedLink);
         congestion = new CongestionMonitor(timing, pool, ports.getRandom());
         sender = new RequestSender(ports, listener::handleEvent);
-        overload = new OverloadMonitor(pool, envelopes, timing);
-        requester = new CreditRequester(pool, envelopes, overload, ports.getRandom());
+        overload = new OverloadMonitor();
+        requester = new CreditRequester(pool, overload, ports.getRandom());
         selector = new LinkSelector(pool, timing, envelopes, requester, ports.getRandom(), isOrdered);
         lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
+    }
+
+    public void setWaitingInstructions(WaitingInstructions instructions) {
+        waiting = instructions;
+    }
+
+    /** Call for what the application submits, whether it is accepted yet or not. */
+    public void recordArrivals(long cost, long nowMillis) {
+        requester.recordArrival(cost, nowMillis);
+    }
+
+    public boolean isOverloaded(long nowMillis) {
+        return overload.isOverloaded(nowMillis);
     }
 
     /** How many instructions the owner may have open. It must refuse further ones. Integer.MAX_VALUE unless there is an overload. */
@@ -114,7 +128,7 @@ public final class Router {
     public long recordFlush(long nowMillis) {
         return Math.max(
                 congestion.recordFlush(nowMillis),
-                overload.needsLargeBatches(nowMillis) ? FlowParameters.OVERLOAD_FLUSH_MILLIS : 0);
+                overload.isOverloaded(nowMillis) || OverloadMonitor.hasClaimMajority(pool, nowMillis) ? FlowParameters.OVERLOAD_FLUSH_MILLIS : 0);
     }
 
     /**
@@ -123,7 +137,6 @@ public final class Router {
      */
     public void addEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
         envelopes.addEnvelope(envelope, isResumed, nowMillis);
-        overload.recordNewCost(CreditCost.computeCost(envelope), nowMillis);
         envelopesPerSecond.addCount(1, nowMillis);
         instructionsPerSecond.addCount(envelope.getPayloads().size(), nowMillis);
     }
@@ -138,7 +151,7 @@ public final class Router {
             long nowMillis = timing.getReceiptMillis();
             lossDetector.judgeCopies(routed, receipt, envelopesPerSecond.getSum(nowMillis), nowMillis);
         }
-        overload.recordFinalEnvelope(routed, ports.getMillis());
+        overload.recordReceipts(routed.getInstructionCount(), ports.getMillis());
         routed.copies.forEach(copy -> copy.link.advanceCopy(copy, EnvelopeCopy.State.RELEASED));
     }
 
@@ -174,7 +187,7 @@ public final class Router {
         long dueMillis = pool.maintainLinks(
                 computeDemand(waitedMillis, silenceMillis),
                 instructionsPerSecond.getSum(nowMillis),
-                envelopes.getCount() + heldCount,
+                envelopes.getCount() + waiting.getCount() + heldCount,
                 openUnitCount,
                 timing.getTimeoutMillis(),
                 nowMillis);
@@ -190,13 +203,10 @@ public final class Router {
         if (firstSource != null) {
             sources.addSource(firstSource, nowMillis);
         }
-        overload.reviewClaims(nowMillis);
-        timing.setOverloaded(overload.isOverloaded(nowMillis));
-        dueMillis = Math.min(dueMillis, overload.getEndMillis(nowMillis));
-        dueMillis = Math.min(dueMillis, requester.requestCredit(selector.findPrimary(), nowMillis));
+        dueMillis = Math.min(dueMillis, reviewCredit(nowMillis));
         pool.getLinks().forEach(link -> link.flushRequests(sender));
         sender.sendSignedRequests(ports.getMillis());
-        boolean hasQueued = envelopes.peekQueued() != null;
+        boolean hasQueued = needsLink();
         for (Link link : pool.getLinks()) {
             dueMillis = Math.min(dueMillis, lossDetector.computeNextCheckMillis(link, nowMillis));
             if (hasQueued && link.window.getPauseEndMillis() > nowMillis) {
@@ -262,16 +272,10 @@ public final class Router {
     public long getWaitedMillis(long nowMillis) {
         RoutedEnvelope oldest = envelopes.findOldest();
         if (oldest == null) {
-            return 0;
+            return waiting.canAdmit() ? nowMillis - Math.max(waiting.getOldestMillis(), timing.getReceiptMillis()) : 0;
         }
         return nowMillis
                 - (oldest.wasSent ? oldest.startMillis : Math.max(oldest.startMillis, timing.getReceiptMillis()));
-    }
-
-    /** True while a recent outage or slowdown of the whole cluster explains a backlog, or a rising rate with punctual receipts. */
-    public boolean expectsBacklog(long nowMillis) {
-        return timing.isRecovering(nowMillis)
-                || (envelopes.peekQueued() == null && getWaitedMillis(nowMillis) <= PROMISED_LATENCY_MILLIS);
     }
 
     public RouterStatistics createStatistics() {
@@ -364,11 +368,46 @@ public final class Router {
         }
     }
 
+    private boolean needsLink() {
+        return envelopes.peekQueued() != null || waiting.canAdmit();
+    }
+
+    /** Call after the links have taken their envelopes. Returns when to call it again. */
+    private long reviewCredit(long nowMillis) {
+        RoutedEnvelope next = envelopes.peekQueued();
+        long startMillis = Math.min(next == null ? Long.MAX_VALUE : next.addedMillis, waiting.getOldestMillis());
+        long waitedMillis = needsLink() ? nowMillis - startMillis : -1;
+        overload.reviewClaims(pool, waitedMillis, nowMillis);
+        RoutedEnvelope oldest = envelopes.findOldest();
+        overload.reviewBacklog(
+                envelopes.getInstructionCount() + waiting.getCount(),
+                nowMillis - Math.min(oldest == null ? nowMillis : oldest.addedMillis, startMillis),
+                timing.isRecovering(nowMillis) || pool.findNearest(link -> link.credit.awaitsPassingShortage()) != null,
+                nowMillis);
+        timing.setOverloaded(overload.isOverloaded(nowMillis));
+        long requestMillis = requester.requestCredit(
+                envelopes.getQueuedCost() + waiting.getCost(),
+                waitedMillis,
+                next != null && next.hasPriority(),
+                selector.findPrimary(),
+                nowMillis);
+        return Math.min(requestMillis, overload.getEndMillis(nowMillis));
+    }
+
     private void sendQueued(boolean usesSuspects, long nowMillis) {
-        for (RoutedEnvelope envelope = envelopes.peekQueued(); envelope != null; envelope = envelopes.peekQueued()) {
-            Link link = selector.selectLink(envelope, usesSuspects, nowMillis);
+        while (needsLink()) {
+            RoutedEnvelope envelope = envelopes.peekQueued();
+            SendHistory history = envelope != null ? envelope : new SendHistory(waiting.getOldestMillis(), !waiting.hasTimelyInstruction());
+            Link link = selector.selectLink(history, usesSuspects, nowMillis);
             if (link == null) {
                 return;
+            }
+            if (envelope == null) {
+                waiting.admitInstructions(link.credit.getRemainingCost());
+                envelope = envelopes.peekQueued();
+                if (envelope == null) {
+                    continue;
+                }
             }
             envelopes.removeQueued();
             sendCopy(envelope, link, nowMillis);
@@ -422,7 +461,7 @@ public final class Router {
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
             return LinkPool.Demand.REPLACEMENT;
         }
-        if (envelopes.peekQueued() != null) {
+        if (needsLink()) {
             boolean isWindowFull =
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;

@@ -162,7 +162,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     final void scheduleFlush() {
         scheduleTask(nextFlushMillis - ports.getMillis(), () -> {
             long nowMillis = ports.getMillis();
-            nextFlushMillis = nowMillis + Math.max(minFlushIntervalMillis, router.recordFlush(nowMillis));
+            nextFlushMillis = nowMillis + Math.max(minFlushIntervalMillis, router.computeFlushIntervalMillis(nowMillis));
             runGuarded(this::flushRequests);
         });
     }

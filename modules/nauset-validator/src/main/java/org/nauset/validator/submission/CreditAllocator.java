@@ -48,7 +48,7 @@ public final class CreditAllocator {
     private static final long SATURATED_LATENCY_MILLIS = 600;
 
     /** Each unit makes room for the members within their share, so one that waits for this many exceeds it. */
-    private static final long EXCESS_UNIT_COUNT = 2;
+    private static final long EXCESS_UNIT_COUNT = 10;
 
     /** Late event loops hide the demand, so each member above this relative rate counts as their cause. */
     private static final double MAX_LIGHT_RELATIVE_RATE = 0.5;
@@ -82,7 +82,7 @@ public final class CreditAllocator {
     public synchronized long getInitialLimit(int memberIndex) {
         return clock.getMonotonicMillis() < members.get(memberIndex).shortageEndMillis || detector.isOverloaded()
                 ? 0
-                : window.getBaseCost();
+                : computeSharedCost();
     }
 
     public synchronized CreditAccount openAccount(int memberIndex, CreditAccount.Listener listener) {
@@ -254,8 +254,7 @@ public final class CreditAllocator {
      * response costs a packet, so the limit rises only when half of the credit is used, or on request.
      */
     private void renewStandingCredit(CreditAccount account, boolean replacesInitialLimit) {
-        long sharedCost = Math.min(window.getBaseCost(), (long) window.computeSurgeWindowCost() / accountCount);
-        long standingCost = Math.max(MIN_STANDING_COST, sharedCost) + account.getRecentCost();
+        long standingCost = computeSharedCost() + account.getRecentCost();
         if (replacesInitialLimit
                 || account.supply != Credit.Supply.STANDING
                 || account.requestedCost > 0
@@ -264,6 +263,10 @@ public final class CreditAllocator {
                     account.receivedCost + standingCost + Math.min(window.getBaseCost(), account.requestedCost),
                     Credit.Supply.STANDING);
         }
+    }
+
+    private long computeSharedCost() {
+        return Math.max(MIN_STANDING_COST, Math.min(window.getBaseCost(), (long) window.computeSurgeWindowCost() / Math.max(1, accountCount)));
     }
 
     private void issueGrants(long nowMillis) {

@@ -87,10 +87,7 @@ final class MemberShares {
      */
     double assignFinishTime(int memberIndex, int cost, boolean isGranted) {
         virtualFinishTimes[memberIndex] = Math.max(virtualTime, virtualFinishTimes[memberIndex])
-                + cost
-                        / (isGranted
-                                ? Math.min(weights[memberIndex], memberIndex == ownIndex ? MAX_OWN_FACTOR : 1)
-                                : weights[memberIndex]);
+                + cost / (isGranted ? 1 : weights[memberIndex]);
         return virtualFinishTimes[memberIndex];
     }
 

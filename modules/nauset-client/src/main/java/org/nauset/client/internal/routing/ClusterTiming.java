@@ -9,9 +9,6 @@ final class ClusterTiming {
     /** A time before every event; subtracting it from a clock value does not overflow. */
     static final long DISTANT_PAST = Long.MIN_VALUE / 4;
 
-    /** A validator repeats its report within this time while a backlog lasts. */
-    static final long REPORT_VALIDITY_MILLIS = 4000;
-
     /** Above the usual latency and one TCP retransmission. */
     static final long MIN_TIMEOUT_MILLIS = 600;
     /** A gateway that rarely sends has no sample for long, and in a slow cluster would start a search for each envelope. */
@@ -39,9 +36,6 @@ final class ClusterTiming {
     /** Overload alone does not make blocks this slow. */
     private static final double SLOW_BLOCK_MILLIS = 400;
 
-    /** Flooders alone fill less of each block. */
-    private static final double LOADED_FULLNESS = 0.4;
-
     /** A load that fills one block within this time is high: about twice the standard load. */
     private static final double HIGH_LOAD_FILL_MILLIS = 300;
 
@@ -50,7 +44,7 @@ final class ClusterTiming {
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    private boolean isOverloaded;
+    private boolean isCongested;
     private double maxBlockBytes;
     private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
@@ -67,7 +61,6 @@ final class ClusterTiming {
 
     private long latencySampleMillis = DISTANT_PAST;
     private long receiptMillis = DISTANT_PAST;
-    private long backlogReportMillis = DISTANT_PAST;
     private long disruptionMillis = DISTANT_PAST;
     private long outageEndMillis = DISTANT_PAST;
     private long stallEndMillis = DISTANT_PAST;
@@ -90,45 +83,34 @@ final class ClusterTiming {
                 Math.max(MIN_BOUND_MILLIS, Math.min(MAX_BOUND_MILLIS, MAX_TIMEOUT_BLOCKS * blockIntervalMillis));
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
-        double factor = 1.2 + load * (hasBacklogReport(receiptMillis) ? 0.8 : 0.3);
-        double minMillis = isOverloaded || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        double factor = 1.2 + load * 0.3;
+        double minMillis = isCongested || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
         return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));
     }
 
-    void setOverloaded(boolean isOverloaded) {
-        this.isOverloaded = isOverloaded;
+    void setCongested(boolean isCongested) {
+        this.isCongested = isCongested;
     }
 
     long getLatencyMillis() {
         return (long) latencyMillis;
     }
 
-    /** The part of their capacity that recent blocks use. Liars can fill only a third. */
-    double getFullness() {
-        return Math.min(1, fullness);
+    /** As blocks fill, validators run short of processor time, and up to an eighth more latency buys fewer requests. */
+    long computeBatchingMillis() {
+        return (long) (Math.min(1, fullness * fullness) * latencyMillis / 8);
     }
 
-    boolean isClusterFull() {
-        return fullness > SATURATED_FULLNESS;
-    }
-
-    void recordBacklogReport(long nowMillis) {
-        backlogReportMillis = nowMillis;
-    }
-
-    boolean hasBacklogReport(long nowMillis) {
-        return nowMillis - backlogReportMillis < REPORT_VALIDITY_MILLIS;
+    /** True if the gateway is overloaded, or most of its validators claim that. Delays are then no single validator's fault. */
+    boolean isCongested() {
+        return isCongested;
     }
 
     /** True at rates for which validators delay envelopes to merge them, unless a disruption explains the rate. */
     boolean isHighLoad(long nowMillis) {
         return fullness * HIGH_LOAD_FILL_MILLIS > blockIntervalMillis && !isRecovering(nowMillis);
-    }
-
-    boolean isLoaded() {
-        return fullness > LOADED_FULLNESS;
     }
 
     /** When the last new receipt arrived. */
@@ -198,7 +180,7 @@ final class ClusterTiming {
     private boolean isSlowdown(double intervalMillis) {
         double factor = intervalMillis / usualIntervalMillis;
         return (factor > 3 && intervalMillis > SLOW_BLOCK_MILLIS)
-                || (factor > 2.2 && fullness < 1.5 * factor * usualFullness && !isClusterFull());
+                || (factor > 2.2 && fullness < 1.5 * factor * usualFullness && fullness < SATURATED_FULLNESS);
     }
 
     /** @param isOnlyCopy false if the envelope was resent, so that sentMillis is itself an estimate */

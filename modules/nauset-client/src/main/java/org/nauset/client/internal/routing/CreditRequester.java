@@ -21,14 +21,16 @@ import org.nauset.protocol.grpc.CreditRequest;
 /** Decides which credit a gateway uses, and which links it asks for more. */
 final class CreditRequester {
     private static final int LOOKAHEAD_PERIOD_COUNT = 10;
+    private static final int USUAL_PERIOD_COUNT = 20;
 
     private final LinkPool pool;
     private final OverloadMonitor overload;
     private final RandomGenerator random;
     private final SlidingCounter recentCost =
             new SlidingCounter(LOOKAHEAD_PERIOD_COUNT, LOOKAHEAD_MILLIS / LOOKAHEAD_PERIOD_COUNT);
+    private final SlidingCounter usualCost = new SlidingCounter(USUAL_PERIOD_COUNT, LOOKAHEAD_MILLIS);
 
-    /** When a link that claims an overload last lacked credit for an envelope. */
+    /** When a link last lacked credit for an envelope, and an overload was the likely cause. */
     private long exhaustionMillis = ClusterTiming.DISTANT_PAST;
 
     CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random) {
@@ -39,13 +41,20 @@ final class CreditRequester {
 
     void recordArrival(long cost, long nowMillis) {
         recentCost.addCount(Ints.saturatedCast(cost), nowMillis);
+        usualCost.addCount(Ints.saturatedCast(cost), nowMillis);
+    }
+
+    /** A surge of many gateways exhausts the validators before any statement or block can show it. */
+    boolean isSurge(long nowMillis) {
+        return recentCost.getSum(nowMillis)
+                > MIN_REQUEST_COST + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / USUAL_PERIOD_COUNT;
     }
 
     /** Call last, for a link that could otherwise take the next envelope. If it lacks credit, this step may ask it for some. */
     boolean checkCredit(Link link, SendHistory next, long nowMillis) {
         LinkCredit credit = link.credit;
         long minMillis = nowMillis - CREDIT_VALIDITY_MILLIS;
-        if (!credit.hasCredit() && credit.claimsOverload(minMillis)) {
+        if (!credit.hasCredit() && (credit.claimsOverload(minMillis) || isSurge(nowMillis))) {
             exhaustionMillis = nowMillis;
         }
         // A validator withdraws standing credit only in reply to a request, and an overload reaches all at once.
@@ -91,7 +100,7 @@ final class CreditRequester {
         long hedgeMillis = isOverloaded ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS;
         long maxCount = Math.min(
                 1L << Math.min(Integer.SIZE, waitedMillis / hedgeMillis),
-                isOverloaded || waitedMillis < Long.getLong("all", 300) ? OVERLOAD_REQUEST_COUNT + waitingCost / COST_PER_REQUEST : Long.MAX_VALUE);
+                isOverloaded || waitedMillis < FlowParameters.POLL_WAIT_MILLIS ? OVERLOAD_REQUEST_COUNT + waitingCost / COST_PER_REQUEST : Long.MAX_VALUE);
         long remainingCount = maxCount - openCount;
         for (Link link : candidates) {
             if (remainingCount-- > 0 || link.equals(primary)) {

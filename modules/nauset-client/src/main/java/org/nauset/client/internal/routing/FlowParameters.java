@@ -3,13 +3,13 @@ package org.nauset.client.internal.routing;
 /** The gateway's parameters for credit and refusal. docs/failover.md has the rules, and journal/credit.md the measurements. */
 public final class FlowParameters {
     /** An instruction that has waited this long for admission is overdue. Validators need the rest of the promised latency. */
-    public static final long ADMISSION_MILLIS = Long.getLong("adm", 1000);
+    public static final long ADMISSION_MILLIS = 1000;
 
     /** Without an overload, an instruction waits this long for admission, which outlasts a restart of the cluster. */
     public static final long MAX_ADMISSION_MILLIS = 30_000;
 
     /** A grant that takes longer shows that timely instructions of other gateways wait, so overdue ones must not use it. */
-    static final long PROMPT_GRANT_MILLIS = Long.getLong("prompt", 500);
+    static final long PROMPT_GRANT_MILLIS = 500;
 
     /** A validator forgets an unused grant after this time. A statement or an open request of that age says little. */
     static final long CREDIT_VALIDITY_MILLIS = 1000;
@@ -23,17 +23,23 @@ public final class FlowParameters {
     /** Under overload, the primary and one other link are asked, which finds the validators that have room. */
     static final long OVERLOAD_REQUEST_COUNT = 2;
 
+    /** Until an overload is known, a wait of this length asks all links, because two may be faulty. */
+    static final long POLL_WAIT_MILLIS = 300;
+
     /** One more link is asked per this much waiting cost, which is enough to share a signature in a unit. */
     static final long COST_PER_REQUEST = 16 << 10;
 
     /** A request also covers what will arrive in this time, so that one grant empties the queue. */
-    static final long LOOKAHEAD_MILLIS = Long.getLong("look", 1000);
+    static final long LOOKAHEAD_MILLIS = 1000;
 
     /** The same for a gateway whose instructions are too rare to predict: about five payments. */
     static final long MIN_REQUEST_COST = 2 << 10;
 
+    /** A gateway at this multiple of its usual rate suspects an overload, and not a faulty link, when it lacks credit. */
+    static final long SURGE_FACTOR = 2;
+
     /** By this wait, all links have been asked for credit and have answered. */
-    static final long CLAIM_WAIT_MILLIS = Long.getLong("claim", 700);
+    static final long CLAIM_WAIT_MILLIS = 700;
 
     /** A validator's statement on overload counts for this long, which spans a slow gateway's requests. */
     static final long CLAIM_VALIDITY_MILLIS = 3000;
@@ -45,13 +51,16 @@ public final class FlowParameters {
     static final long BACKLOG_GROWTH_MILLIS = 4000;
 
     /** Under overload a gateway keeps this much of its receipt rate in flight. */
-    static final long OVERLOAD_LATENCY_MILLIS = Long.getLong("olat", 2000);
+    static final long OVERLOAD_LATENCY_MILLIS = 2000;
 
     /** Added to that limit, so that a rate can grow from zero. */
     static final int MIN_IN_FLIGHT_COUNT = 4;
 
     /** Under overload, instructions are collected for this long, because a request costs as much CPU time as ten of them. */
-    static final long OVERLOAD_FLUSH_MILLIS = Long.getLong("oflush", 250);
+    static final long OVERLOAD_FLUSH_MILLIS = 250;
+
+    /** The same in a surge, which may be the onset of an overload. */
+    static final long SURGE_FLUSH_MILLIS = 100;
 
     static final long PROMISED_LATENCY_MILLIS = 3000;
 

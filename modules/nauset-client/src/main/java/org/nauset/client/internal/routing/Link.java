@@ -58,8 +58,6 @@ final class Link {
     int delayCount;
     /** When a Submit response or a receipt last showed that the connection works. */
     long inputMillis = ClusterTiming.DISTANT_PAST;
-    /** When the validator last refused an envelope as OVERLOADED. */
-    long overloadMillis = ClusterTiming.DISTANT_PAST;
     /** True from sending a trial envelope until the link holds no copy. */
     boolean isOnTrial;
 

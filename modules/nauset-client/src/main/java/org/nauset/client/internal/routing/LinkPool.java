@@ -556,11 +556,6 @@ final class LinkPool {
         return link.isReady() && !link.isAwaitingStatus() && !link.window.isRefusing() && !link.isProofLate;
     }
 
-    /** The links that have recently refused an envelope as OVERLOADED. */
-    int countRefusingLinks(long nowMillis) {
-        return countLinks(link -> nowMillis - link.overloadMillis < ClusterTiming.REPORT_VALIDITY_MILLIS);
-    }
-
     int countLinks(Predicate<Link> filter) {
         return (int) links.stream().filter(filter).count();
     }

@@ -141,7 +141,7 @@ final class LossDetector {
                 if (copy.state == EnvelopeCopy.State.IN_FLIGHT || link.isOnTrial) {
                     link.delayCount = 0;
                 }
-                link.window.recordInclusion(envelope.getSizeBytes(), sentMillis);
+                link.window.recordInclusion(envelope.getSizeBytes());
                 pool.recordInclusion(link);
             } else if (copy.sentMillis < sentMillis) {
                 markFaulty(link, nowMillis);
@@ -183,9 +183,6 @@ final class LossDetector {
     private void markLate(Link link, long nowMillis) {
         if (link.isReady()) {
             link.transitionTo(Link.State.LATE, nowMillis);
-            if (!timing.isRecovering(nowMillis) || timing.isClusterFull()) {
-                link.window.reduceLimit(false, nowMillis);
-            }
             if (!link.isOnTrial && nowMillis - link.progressMillis >= timing.getTimeoutMillis() / 4) {
                 pool.requestStatuses(nowMillis);
             }
@@ -225,7 +222,7 @@ final class LossDetector {
         return selector.hasLostSearch(copy)
                 || (isOvertaken
                         && isLinkSilent
-                        && (!timing.isClusterFull() || timing.isRecovering(timing.getReceiptMillis())));
+                        && (!timing.isCongested() || timing.isRecovering(timing.getReceiptMillis())));
     }
 
     private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {

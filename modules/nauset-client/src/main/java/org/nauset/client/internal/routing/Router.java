@@ -42,8 +42,8 @@ public final class Router {
     /** How often the owner must call {@link #pollEpoch}. */
     public static final long EPOCH_POLL_INTERVAL_MILLIS = 5000;
 
-    /** Half of what a validator orders in one latency, which leaves room for its other gateways. */
-    private static final int WINDOW_UNIT_COUNT = 4;
+    /** About what a validator orders in one latency. It bounds what a liar with false credit can withhold. */
+    private static final int WINDOW_UNIT_COUNT = 8;
     /** An ordered gateway cannot overflow to a second link. */
     private static final int ORDERED_WINDOW_UNIT_COUNT = 16;
     /** Late envelopes are resent together at this interval, not one request each. */
@@ -53,7 +53,7 @@ public final class Router {
     /** An envelope of this age has been kept out by every link, even if they serve others. */
     private static final long MAX_ENVELOPE_AGE_MILLIS = 8000;
 
-    /** After this wait, backlog reports no longer count as an explanation. */
+    /** After this wait, an overload no longer counts as an explanation. */
     private static final long MAX_DEFERRAL_MILLIS = 30_000;
 
     private static final long CONGESTED_WAIT_MILLIS = 2000;
@@ -69,7 +69,6 @@ public final class Router {
     private final LinkSelector selector;
     private final LossDetector lossDetector;
     private final ReceiptSources sources;
-    private final CongestionMonitor congestion;
     private final CreditRequester requester;
     private final RequestSender sender;
     private final OverloadMonitor overload;
@@ -98,7 +97,6 @@ public final class Router {
                 isOrdered ? ORDERED_WINDOW_UNIT_COUNT : WINDOW_UNIT_COUNT,
                 LinkListener::new,
                 this::handleClosedLink);
-        congestion = new CongestionMonitor(timing, pool, ports.getRandom());
         sender = new RequestSender(ports, listener::handleEvent);
         overload = new OverloadMonitor();
         requester = new CreditRequester(pool, overload, ports.getRandom());
@@ -124,11 +122,11 @@ public final class Router {
         return overload.computeInFlightLimit(nowMillis);
     }
 
-    /** Call before adding a batch of envelopes. Returns how long to collect the next one. */
-    public long recordFlush(long nowMillis) {
-        return Math.max(
-                congestion.recordFlush(nowMillis),
-                overload.isOverloaded(nowMillis) || OverloadMonitor.hasClaimMajority(pool, nowMillis) ? FlowParameters.OVERLOAD_FLUSH_MILLIS : 0);
+    /** How long to collect the instructions of the next request. */
+    public long computeFlushIntervalMillis(long nowMillis) {
+        return timing.isCongested()
+                ? FlowParameters.OVERLOAD_FLUSH_MILLIS
+                : Math.max(timing.computeBatchingMillis(), requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
     }
 
     /**
@@ -180,7 +178,7 @@ public final class Router {
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
-        long openUnitCount = timing.isLoaded()
+        long openUnitCount = timing.isCongested()
                 ? 0
                 : envelopes.getSizeBytes()
                         / directory.getCommittee().parameters().maxUnitBytes();
@@ -384,7 +382,7 @@ public final class Router {
                 nowMillis - Math.min(oldest == null ? nowMillis : oldest.addedMillis, startMillis),
                 timing.isRecovering(nowMillis) || pool.findNearest(link -> link.credit.awaitsPassingShortage()) != null,
                 nowMillis);
-        timing.setOverloaded(overload.isOverloaded(nowMillis));
+        timing.setCongested(overload.isOverloaded(nowMillis) || OverloadMonitor.hasClaimMajority(pool, nowMillis));
         long requestMillis = requester.requestCredit(
                 envelopes.getQueuedCost() + waiting.getCost(),
                 waitedMillis,
@@ -454,8 +452,7 @@ public final class Router {
         if (waitedMillis >= timeoutMillis
                 && waitedMillis < MAX_DEFERRAL_MILLIS
                 && silenceMillis < SILENT_TIMEOUT_COUNT * timeoutMillis
-                && (overload.isOverloaded(ports.getMillis())
-                        || (timing.isLoaded() && timing.hasBacklogReport(ports.getMillis())))) {
+                && timing.isCongested()) {
             return LinkPool.Demand.DEFERRED;
         }
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
@@ -546,22 +543,17 @@ public final class Router {
             if (response.hasCredit()) {
                 link.credit.recordCredit(response.getCredit(), nowMillis);
             }
-            boolean isOverloaded = false;
             for (EnvelopeResult result : response.getResultsList()) {
                 EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;
                 if (copy == null) {
                     continue;
                 }
                 ApiError error = result.getError();
-                isOverloaded = isOverloaded || error.getCode() == ErrorCode.OVERLOADED;
                 selector.recordRejection();
                 if (link.window.startPause(error, ports.getRandom(), nowMillis)) {
                     lastRejection = ClientException.createForValidator(link.validatorIndex, error);
                     lossDetector.recordRejection(copy, nowMillis);
                 }
-            }
-            if (isOverloaded || (response.getHasBacklog() && !isOrdered && link.credit.isStanding())) {
-                congestion.recordReport(link, isOverloaded, nowMillis);
             }
             listener.handleEvent();
         }

@@ -4,29 +4,28 @@ import java.util.random.RandomGenerator;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 
-/** Limits the bytes in flight on one link. Refusals and backlog reports shrink it, and receipts widen it again. */
+/**
+ * Limits the bytes in flight on one link where credit cannot: a liar may grant without limit, a validator of release 0.3.0 only
+ * refuses, and no validator knows the gateway's uplink.
+ */
 final class SendWindow {
     private static final long MIN_PAUSE_MILLIS = 250;
+
     /** Also bounds the retry delay that a validator asks for. */
     private static final long MAX_PAUSE_MILLIS = 1000;
-
-    /** After this time without a reduction, the limit doubles per latency instead of growing by a quarter. */
-    private static final long QUIET_MILLIS = 1000;
 
     /** The units of a small cluster are larger than what an untried path may carry within a timeout. */
     private static final long MAX_INITIAL_BYTES = 1 << 20;
 
     private final long maxBytes;
-    /** So little hardly lengthens a queue. Below it, the limit doubles per latency. */
+
+    /** So little hardly lengthens a queue. */
     private final long smallBytes;
 
     private long limitBytes;
     private long inFlightBytes;
-    /** The refusals of one pause leave at least this limit, so that a brief shortage is not followed by a long ramp. */
-    private long refusalFloorBytes;
-
     private long pauseEndMillis = ClusterTiming.DISTANT_PAST;
-    private long reductionMillis = ClusterTiming.DISTANT_PAST;
+
     /** The pauses since the validator last included an envelope. */
     private int pauseCount;
 
@@ -37,7 +36,6 @@ final class SendWindow {
         this.maxBytes = maxBytes;
         limitBytes = Math.min(maxBytes, MAX_INITIAL_BYTES);
         smallBytes = limitBytes / 32;
-        refusalFloorBytes = smallBytes / 8;
     }
 
     void addInFlight(int sizeBytes) {
@@ -58,9 +56,9 @@ final class SendWindow {
         return inFlightBytes < 4 * smallBytes;
     }
 
-    /** Whether the link holds less than a quarter of the largest window, which is one unit for an unordered gateway. */
+    /** Whether the link holds less than an eighth of the largest window, which is one unit for an unordered gateway. */
     boolean isLightlyLoaded() {
-        return inFlightBytes < maxBytes / 4;
+        return inFlightBytes < maxBytes / 8;
     }
 
     boolean isRefusing() {
@@ -82,25 +80,12 @@ final class SendWindow {
         }
     }
 
-    void recordInclusion(int sizeBytes, long sentMillis) {
+    /** The limit doubles per latency. */
+    void recordInclusion(int sizeBytes) {
         pauseCount = 0;
-        if (sentMillis > reductionMillis) {
-            boolean doubles = limitBytes < smallBytes || sentMillis - reductionMillis > QUIET_MILLIS;
-            limitBytes = Math.min(maxBytes, limitBytes + (doubles ? sizeBytes : sizeBytes / 4));
-        }
+        limitBytes = Math.min(maxBytes, limitBytes + sizeBytes);
     }
 
-    /** More is in flight than the validator or the path to it serves in time. */
-    void reduceLimit(boolean wasRefused, long nowMillis) {
-        limitBytes = Math.min(
-                limitBytes,
-                Math.max(
-                        wasRefused ? refusalFloorBytes : Math.max(4 * smallBytes, limitBytes / 2),
-                        inFlightBytes * 3 / 4));
-        reductionMillis = nowMillis;
-    }
-
-    /** The limit then doubles per latency again. */
     void capLimit(long capBytes) {
         limitBytes = Math.min(limitBytes, Math.max(2 * smallBytes, capBytes));
     }
@@ -115,7 +100,9 @@ final class SendWindow {
             return false;
         }
         wasUnavailable = error.getCode() == ErrorCode.UNAVAILABLE;
-        refusalFloorBytes = 1 + Math.max(isRefusing() ? 0 : smallBytes, inFlightBytes) / 4;
+        if (error.getCode() == ErrorCode.OVERLOADED) {
+            capLimit(inFlightBytes / 2);
+        }
         long pauseMillis = Backoff.drawDelay(
                 Math.max(MIN_PAUSE_MILLIS, error.getRetryDelayMillis()), pauseCount++, MAX_PAUSE_MILLIS, random);
         // Jitter does not extend the longest pause, which a gateway with one link adds to the end of an outage.
@@ -123,7 +110,8 @@ final class SendWindow {
         return true;
     }
 
+    /** Each further refusal leaves a quarter, and at least one envelope. */
     private long getLimitBytes() {
-        return isRefusing() ? Math.min(smallBytes, limitBytes) : limitBytes;
+        return isRefusing() ? Math.max(1, smallBytes >> (wasUnavailable ? 0 : 2 * Math.min(Integer.SIZE / 2, pauseCount - 1))) : limitBytes;
     }
 }

@@ -35,7 +35,6 @@ class SendWindowRefusalTest {
         window.startPause(
                 ApiErrors.createError(ErrorCode.OVERLOADED, "", 3_600_000), new SplittableRandom(nowMillis), nowMillis);
         window.addInFlight(-sentCount * ENVELOPE_BYTES);
-        window.reduceLimit(true, nowMillis);
         assertThat(window.hasRoom(nowMillis + 999)).isFalse();
         return sentCount;
     }

@@ -3,7 +3,7 @@ package org.nauset.simulator.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
-import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +20,7 @@ import org.nauset.simulator.model.ModelScenario.Network;
 class LatencyPromiseTest {
     private static final long PROMISED_P99_MILLIS = 3000;
     private static final int SCALE = 10;
-    private static final Map<Long, Summary> HEAVY_BURST_SUMMARIES_BY_SEED = new HashMap<>();
+    private static final Map<Long, Summary> HEAVY_BURST_SUMMARIES_BY_SEED = new ConcurrentHashMap<>();
 
     @Test
     void meetsTheLatencyPromiseWhenAllLinksCensor() {

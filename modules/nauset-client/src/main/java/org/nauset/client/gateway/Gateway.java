@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import java.util.function.Supplier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -194,22 +195,30 @@ public final class Gateway implements AutoCloseable {
      *     It fails with the errors of {@link #submit(Bytes)}; with OVERLOADED after about 1 s of an overload, or 30 s of an outage.
      */
     public CompletableFuture<Submission> submitAsync(Bytes payload) {
-        return submitAsync(payload, null, sequence -> {});
+        return submitAsync(() -> preparePublic(payload, null), sequence -> {});
+    }
+
+    /** Like {@link #submitAsync(Bytes)}, for the result of {@link #sealInstruction}, for which the call may wait. */
+    public CompletableFuture<Submission> submitAsync(Instruction instruction) {
+        return submitAsync(() -> sealInstruction(instruction), sequence -> {});
     }
 
     /**
-     * Like {@link #submitAsync(Bytes)}, with the arguments of {@link #submit(Bytes, Instant, LongConsumer)}.
+     * Like {@link #submitAsync(Bytes)}, with the arguments of {@link #submit(PreparedInstruction, LongConsumer)}.
      *
      * @param sequenceRecorder runs on an event loop, and must not block
      */
-    public CompletableFuture<Submission> submitAsync(
-            Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
-        Attributes attributes = createAttributes(deadline);
+    public CompletableFuture<Submission> submitAsync(PreparedInstruction prepared, LongConsumer sequenceRecorder) {
+        return submitAsync(() -> prepared, sequenceRecorder);
+    }
+
+    private CompletableFuture<Submission> submitAsync(Supplier<PreparedInstruction> preparation, LongConsumer sequenceRecorder) {
         CompletableFuture<Submission> result = new GuardedFuture<>();
         try {
-            checkPayload(payload, DIGEST_PLACEHOLDER.withDeadlineMillis(attributes.getDeadlineMillis()));
+            PreparedInstruction prepared = preparation.get();
+            checkInstruction(prepared, DIGEST_PLACEHOLDER);
             driver.addOffer(new AdmissionQueue.Offer(
-                    GatewayStart.copyPayload(payload), attributes, sequenceRecorder, ports.getMillis(), result));
+                    prepared.payload(), prepared.attributes(), sequenceRecorder, ports.getMillis(), result));
         } catch (ClientException exception) {
             result.completeExceptionally(exception);
         }

@@ -9,10 +9,11 @@ import org.nauset.client.internal.routing.RouterStatistics;
  * @param inFlightLimit the count at which submit refuses; below the configured maximum only under overload
  * @param resentEnvelopeCount the copies sent after an envelope's first, because of a refusal, a failure or a late receipt
  * @param failoverCount how often the gateway has left its primary validator
- * @param refusedCount the instructions that submit has refused as OVERLOADED
+ * @param refusedCount the instructions that were refused as OVERLOADED
  * @param primaryValidatorIndex the validator that gets new envelopes first, or -1 while the gateway searches for one
  * @param linkCount the connections that are open or being opened
  * @param latencyMillis the moving average of the time from sending an envelope to its receipt
+ * @param isAwaitingCredit true while an instruction waits, and most of the validators that were asked report a shortage of credit
  */
 public record GatewayStatistics(
         int inFlightCount,
@@ -22,7 +23,8 @@ public record GatewayStatistics(
         long refusedCount,
         int primaryValidatorIndex,
         int linkCount,
-        long latencyMillis) {
+        long latencyMillis,
+        boolean isAwaitingCredit) {
     static GatewayStatistics create(int inFlightCount, int inFlightLimit, long refusedCount, RouterStatistics router) {
         return new GatewayStatistics(
                 inFlightCount,
@@ -32,6 +34,7 @@ public record GatewayStatistics(
                 refusedCount,
                 router.primaryValidatorIndex(),
                 router.linkCount(),
-                router.latencyMillis());
+                router.latencyMillis(),
+ router.isAwaitingCredit());
     }
 }

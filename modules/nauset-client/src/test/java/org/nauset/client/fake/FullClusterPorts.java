@@ -1,5 +1,11 @@
 package org.nauset.client.fake;
 
+import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.api.CreditCost;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,9 +33,21 @@ import org.nauset.protocol.grpc.SubmitResponse;
 /** Sixteen validators in simulated time, with one queue for a gateway's envelopes. Other members fill every block. */
 public final class FullClusterPorts extends StalledClusterPorts {
     private static final int BLOCK_INTERVAL_MILLIS = 200;
+    private static final int STANDING_COST = 64 << 10;
     private static final int MAX_UNIT_INSTRUCTIONS = 256;
 
     private record QueuedEnvelope(Envelope envelope, long arrivalMillis) {}
+
+    private static final class CreditStream {
+        final GatewayConnection.Listener listener;
+        long receivedCost;
+        long limit;
+        boolean isWaiting;
+
+        CreditStream(GatewayConnection.Listener listener) {
+            this.listener = listener;
+        }
+    }
 
     private final Queue<QueuedEnvelope> queue = new ArrayDeque<>();
     private final Set<Long> knownSequences = new HashSet<>();
@@ -37,9 +55,16 @@ public final class FullClusterPorts extends StalledClusterPorts {
     /** The next ordinal of each open receipt stream. */
     private final Map<GatewayConnection.Listener, Integer> streamOrdinals = new LinkedHashMap<>();
 
+    /** The Submit streams that know credit, by validator. */
+    private final Map<Integer, CreditStream> creditStreams = new LinkedHashMap<>();
+
+    private final List<Envelope> signedEnvelopes = new ArrayList<>();
+    private boolean knowsCredit;
+    private IntFunction<Credit.Supply> supplies = validatorIndex -> Credit.Supply.STANDING;
     private int capacityPerSecond;
     private int latencyMillis;
     private long height;
+    private long overdraftCost;
 
     public FullClusterPorts() {
         Genesis genesis = getGenesis();
@@ -79,9 +104,50 @@ public final class FullClusterPorts extends StalledClusterPorts {
         this.latencyMillis = latencyMillis;
     }
 
+    /** From now on new links have credit. A validator with standing credit meets each request, and any other only states its supply. */
+    public void setSupplies(IntFunction<Credit.Supply> validatorSupplies) {
+        knowsCredit = true;
+        supplies = validatorSupplies;
+        creditStreams.forEach((validatorIndex, stream) -> {
+            if (stream.isWaiting) {
+                answerRequest(validatorIndex, stream);
+            }
+        });
+    }
+
+    /** Gives one validator's open request a grant. */
+    public void grantCredit(int validatorIndex, long cost) {
+        CreditStream stream = Objects.requireNonNull(creditStreams.get(validatorIndex));
+        sendCredit(stream, cost, supplies.apply(validatorIndex));
+    }
+
+    public List<Envelope> listSignedEnvelopes() {
+        return List.copyOf(signedEnvelopes);
+    }
+
+    /** By how much the streams have exceeded their limits, apart from each request's last envelope. */
+    public long getOverdraftCost() {
+        return overdraftCost;
+    }
+
+    @Override
+    public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
+        signedEnvelopes.addAll(unsignedEnvelopes);
+        return super.signEnvelopes(unsignedEnvelopes);
+    }
+
+    @Override
+    protected GatewayStatus createStatus() {
+        return knowsCredit ? GatewayStatus.newBuilder().setInitialCredit(0).build() : super.createStatus();
+    }
+
     @Override
     public GatewayConnection openConnection(int validatorIndex, GatewayConnection.Listener listener) {
         GatewayConnection stalledConnection = super.openConnection(validatorIndex, listener);
+        CreditStream stream = new CreditStream(listener);
+        if (knowsCredit) {
+            creditStreams.put(validatorIndex, stream);
+        }
         return new GatewayConnection() {
             @Override
             public void requestStatus() {
@@ -95,6 +161,14 @@ public final class FullClusterPorts extends StalledClusterPorts {
 
             @Override
             public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
+                if (knowsCredit) {
+                    for (Envelope envelope : envelopes) {
+                        overdraftCost += Math.max(0, stream.receivedCost + 1 - stream.limit);
+                        stream.receivedCost += CreditCost.computeCost(envelope);
+                    }
+                    stream.isWaiting = creditRequest.getCost() > 0;
+                    answerRequest(validatorIndex, stream);
+                }
                 envelopes.stream()
                         .filter(envelope -> knownSequences.add(envelope.getFirstSequence()))
                         .forEach(envelope -> queue.add(new QueuedEnvelope(envelope, getMillis())));
@@ -117,9 +191,25 @@ public final class FullClusterPorts extends StalledClusterPorts {
             @Override
             public void close() {
                 stopReceipts();
+                creditStreams.remove(validatorIndex);
                 stalledConnection.close();
             }
         };
+    }
+
+    private void answerRequest(int validatorIndex, CreditStream stream) {
+        Credit.Supply supply = supplies.apply(validatorIndex);
+        sendCredit(stream, supply == Credit.Supply.STANDING ? STANDING_COST : 0, supply);
+    }
+
+    private void sendCredit(CreditStream stream, long cost, Credit.Supply supply) {
+        long limit = stream.receivedCost + cost;
+        stream.limit = Math.max(stream.limit, limit);
+        stream.isWaiting = stream.isWaiting && cost == 0;
+        SubmitResponse response = SubmitResponse.newBuilder()
+                .setCredit(Credit.newBuilder().setLimit(limit).setSupply(supply))
+                .build();
+        scheduleTask(1, () -> stream.listener.handleResponse(response));
     }
 
     private void certifyBlock() {
@@ -155,10 +245,6 @@ public final class FullClusterPorts extends StalledClusterPorts {
         Integer fromOrdinal = streamOrdinals.replace(listener, receipts.size());
         if (fromOrdinal != null && fromOrdinal < receipts.size()) {
             listener.handleReceipts(List.copyOf(receipts.subList(fromOrdinal, receipts.size())), receipts.size());
-            if (hasDueEnvelope()) {
-                listener.handleResponse(
-                        SubmitResponse.newBuilder().setHasBacklog(true).build());
-            }
         }
     }
 }

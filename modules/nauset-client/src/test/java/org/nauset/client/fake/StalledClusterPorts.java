@@ -75,6 +75,10 @@ public class StalledClusterPorts implements GatewayPorts {
         nowMillis = endMillis;
     }
 
+    protected GatewayStatus createStatus() {
+        return GatewayStatus.getDefaultInstance();
+    }
+
     @Override
     public Genesis getGenesis() {
         return genesis;
@@ -121,7 +125,7 @@ public class StalledClusterPorts implements GatewayPorts {
             public void requestStatus() {
                 scheduleTask(1, () -> {
                     if (!isClosed) {
-                        listener.handleStatus(GatewayStatus.getDefaultInstance());
+                        listener.handleStatus(createStatus());
                     }
                 });
             }

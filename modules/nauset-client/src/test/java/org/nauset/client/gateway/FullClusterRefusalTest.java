@@ -8,7 +8,7 @@ import org.nauset.client.fake.FullClusterPorts;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
-/** One gateway in a cluster with full blocks, whose validators report a backlog and refuse nothing. Times are simulated. */
+/** One gateway in a cluster with full blocks, whose validators know no credit and refuse nothing. Times are simulated. */
 class FullClusterRefusalTest {
     private static final int STEP_MILLIS = 100;
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1});

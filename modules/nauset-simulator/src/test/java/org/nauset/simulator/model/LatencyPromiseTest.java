@@ -92,10 +92,10 @@ class LatencyPromiseTest {
     }
 
     /** An instruction that a gateway cannot finalize in time must be refused, also for a member above its share. */
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload() {
-        assertWindowLatency(runHeavyBurst(1), PROMISED_P99_MILLIS);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void meetsTheLatencyPromiseForInstructionsAcceptedUnderOverload(long seed) {
+        assertWindowLatency(runHeavyBurst(seed), PROMISED_P99_MILLIS);
     }
 
     /** The result is so near the limit that one seed can meet it by chance. */

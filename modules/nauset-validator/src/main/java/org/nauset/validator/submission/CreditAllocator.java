@@ -47,8 +47,8 @@ public final class CreditAllocator {
     /** With a lower latency, a full window doubles within a second. */
     private static final long SATURATED_LATENCY_MILLIS = 600;
 
-    /** Each unit makes room for the members within their share, so one that waits for this many exceeds it. */
-    private static final long EXCESS_UNIT_COUNT = 10;
+    /** Each unit makes room for the members within their share, so one that waits for this long exceeds it. The onset delays all for less. */
+    private static final long EXCESS_WAIT_MILLIS = 1000;
 
     /** Late event loops hide the demand, so each member above this relative rate counts as their cause. */
     private static final double MAX_LIGHT_RELATIVE_RATE = 0.5;
@@ -205,8 +205,8 @@ public final class CreditAllocator {
                 isLoopLate || unitLimit != null || latencyMillis > SATURATED_LATENCY_MILLIS);
         window.recordRound(load.newPayloadBytes(), latencyMillis, detector.getState(), nowMillis);
         for (MemberCredit member : members) {
-            member.waitingUnitCount = member.getWaitingCount() == 0 ? 0 : member.waitingUnitCount + 1;
-            if (member.waitingUnitCount >= EXCESS_UNIT_COUNT
+            member.waitStartMillis = member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
+            if (member.waitStartMillis <= nowMillis - EXCESS_WAIT_MILLIS
                     || (isLoopLate && member.relativeRate > MAX_LIGHT_RELATIVE_RATE)) {
                 member.excessEndMillis = nowMillis + SHORTAGE_MILLIS;
             }
@@ -316,7 +316,7 @@ public final class CreditAllocator {
         if (account.limit <= account.receivedCost && account.requestedCost > 0) {
             member.addWaitingAccount(account, false);
         } else if (member.getWaitingCount() == 0 && account.requestedCost == 0) {
-            member.waitingUnitCount = 0;
+            member.waitStartMillis = Long.MAX_VALUE;
         }
     }
 

@@ -14,8 +14,8 @@ final class MemberCredit {
     double relativeRate;
     /** Until then, its streams have no standing credit. */
     long shortageEndMillis = Long.MIN_VALUE;
-    /** The own units since all of its requests were last met. */
-    int waitingUnitCount;
+    /** The first own unit since all of its requests were last met, or Long.MAX_VALUE. */
+    long waitStartMillis = Long.MAX_VALUE;
     /** Until then, it counts as asking for more than its share. */
     long excessEndMillis = Long.MIN_VALUE;
     /** The sum of its streams' unused grants. */

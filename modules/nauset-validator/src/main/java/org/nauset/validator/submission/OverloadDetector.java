@@ -22,7 +22,7 @@ final class OverloadDetector {
     private static final double SURPLUS_DECAY_MILLIS = 1000;
 
     /** Resends and the end of a failover add up to this much to the usual rate, which is no surge. */
-    private static final double TOLERATED_SURPLUS_FRACTION = 0.5;
+    private static final double TOLERATED_SURPLUS_FRACTION = 1;
 
     /** The time to catch up, as a multiple of the deficit. That suffices up to two thirds of the capacity. */
     private static final double RECOVERY_FACTOR = 2;

@@ -195,14 +195,21 @@ final class CreditAllocatorTest {
     @Test
     void reportsAnOverloadWithinTwoRoundsOfASurge() {
         runRounds(20_000, USUAL_ROUND_COUNT);
+        ClusterUsage usage = new ClusterUsage(clock.getMonotonicMillis());
+        usage.setCommittee(COMMITTEE);
+        usage.recordBlock(new long[] {0, PAYMENT_COST, 0, 0}, clock.getMonotonicMillis());
+        allocator.recordBlock(PAYMENT_COST, usage);
         fillWindow();
         Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+        Stream light = new Stream(2).requestCredit(PAYMENT_COST, false);
 
         runRounds(2 * ROUND_MILLIS, 10 * USUAL_ROUND_COUNT);
 
         assertThat(stream.getSupply()).isEqualTo(Supply.OVERLOADED);
         assertThat(allocator.isMemberOverloaded(1)).isTrue();
         assertThat(allocator.isMemberOverloaded(2)).isFalse();
+        runRounds(1000, 10 * USUAL_ROUND_COUNT);
+        assertThat(light.getSupply()).isEqualTo(Supply.OVERLOADED);
     }
 
     @Test

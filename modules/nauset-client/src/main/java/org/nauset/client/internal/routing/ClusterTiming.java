@@ -103,7 +103,7 @@ final class ClusterTiming {
         return (long) (Math.min(1, fullness * fullness) * latencyMillis / 8);
     }
 
-    /** True if the gateway is overloaded, or most of its validators claim that. Delays are then no single validator's fault. */
+    /** True if the gateway is overloaded, or most of its validators lack credit. Delays are then no single validator's fault. */
     boolean isCongested() {
         return isCongested;
     }

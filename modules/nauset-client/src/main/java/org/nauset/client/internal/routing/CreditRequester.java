@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import org.nauset.protocol.grpc.Credit;
 import static org.nauset.client.internal.routing.FlowParameters.COST_PER_REQUEST;
 import static org.nauset.client.internal.routing.FlowParameters.CREDIT_VALIDITY_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.HEDGE_MILLIS;
@@ -33,6 +34,8 @@ final class CreditRequester {
     /** When a link last lacked credit for an envelope, and an overload was the likely cause. */
     private long exhaustionMillis = ClusterTiming.DISTANT_PAST;
 
+    private long sendMillis = ClusterTiming.DISTANT_PAST;
+
     CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random) {
         this.pool = pool;
         this.overload = overload;
@@ -44,17 +47,27 @@ final class CreditRequester {
         usualCost.addCount(Ints.saturatedCast(cost), nowMillis);
     }
 
+    void recordSend(long nowMillis) {
+        sendMillis = nowMillis;
+    }
+
     /** A surge of many gateways exhausts the validators before any statement or block can show it. */
     boolean isSurge(long nowMillis) {
         return recentCost.getSum(nowMillis)
                 > MIN_REQUEST_COST + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / USUAL_PERIOD_COUNT;
     }
 
+    /** True if most open requests are at validators that have reported a shortage, and so respond. */
+    boolean isAwaitingCredit() {
+        int shortCount = pool.countLinks(link -> link.credit.hasOpenRequest() && !link.credit.isStanding());
+        return 2 * shortCount > pool.countLinks(link -> link.credit.hasOpenRequest());
+    }
+
     /** Call last, for a link that could otherwise take the next envelope. If it lacks credit, this step may ask it for some. */
     boolean checkCredit(Link link, SendHistory next, long nowMillis) {
         LinkCredit credit = link.credit;
         long minMillis = nowMillis - CREDIT_VALIDITY_MILLIS;
-        if (!credit.hasCredit() && (credit.claimsOverload(minMillis) || isSurge(nowMillis))) {
+        if (!credit.hasCredit() && (credit.findStatement(minMillis) == Credit.Supply.OVERLOADED || isSurge(nowMillis))) {
             exhaustionMillis = nowMillis;
         }
         // A validator withdraws standing credit only in reply to a request, and an overload reaches all at once.
@@ -98,15 +111,17 @@ final class CreditRequester {
                 .setHasPriority(hasPriority)
                 .build();
         long hedgeMillis = isOverloaded ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS;
-        long maxCount = Math.min(
-                1L << Math.min(Integer.SIZE, waitedMillis / hedgeMillis),
-                isOverloaded || waitedMillis < FlowParameters.POLL_WAIT_MILLIS ? OVERLOAD_REQUEST_COUNT + waitingCost / COST_PER_REQUEST : Long.MAX_VALUE);
+        // Only a wait without progress shows that the asked links do not suffice.
+        long idleMillis = Math.min(waitedMillis, nowMillis - sendMillis);
+        long doubledCount = 1L << Math.min(Integer.SIZE, idleMillis / hedgeMillis);
+        long maxCount = (isOverloaded ? Math.min(doubledCount, OVERLOAD_REQUEST_COUNT) : doubledCount)
+                + (waitedMillis < hedgeMillis ? 0 : waitingCost / COST_PER_REQUEST);
         long remainingCount = maxCount - openCount;
         for (Link link : candidates) {
             if (remainingCount-- > 0 || link.equals(primary)) {
                 link.credit.requestCredit(request, nowMillis);
             }
         }
-        return remainingCount < 0 ? nowMillis + hedgeMillis - waitedMillis % hedgeMillis : Long.MAX_VALUE;
+        return remainingCount < 0 ? nowMillis + hedgeMillis - idleMillis % hedgeMillis : Long.MAX_VALUE;
     }
 }

@@ -23,9 +23,6 @@ public final class FlowParameters {
     /** Under overload, the primary and one other link are asked, which finds the validators that have room. */
     static final long OVERLOAD_REQUEST_COUNT = 2;
 
-    /** Until an overload is known, a wait of this length asks all links, because two may be faulty. */
-    static final long POLL_WAIT_MILLIS = 300;
-
     /** One more link is asked per this much waiting cost, which is enough to share a signature in a unit. */
     static final long COST_PER_REQUEST = 16 << 10;
 
@@ -48,10 +45,13 @@ public final class FlowParameters {
     static final long OVERLOAD_HOLD_MILLIS = 2000;
 
     /** A failover starts to reduce a backlog within this time, so one that grows for longer is an overload. */
-    static final long BACKLOG_GROWTH_MILLIS = 4000;
+    static final long BACKLOG_GROWTH_MILLIS = 3500;
 
     /** Under overload a gateway keeps this much of its receipt rate in flight. */
     static final long OVERLOAD_LATENCY_MILLIS = 2000;
+
+    /** The same if only its backlog shows the overload. The delay may then be in no queue, and a lower limit would only cost throughput. */
+    static final long BACKLOG_LATENCY_MILLIS = 2500;
 
     /** Added to that limit, so that a rate can grow from zero. */
     static final int MIN_IN_FLIGHT_COUNT = 4;

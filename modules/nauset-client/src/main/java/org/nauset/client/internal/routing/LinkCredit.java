@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -50,15 +51,13 @@ final class LinkCredit {
         return !isUnlimited() && updateMillis < minMillis;
     }
 
-    /** True if the validator has claimed an overload since minMillis, or has not withdrawn that for an open request. */
-    boolean claimsOverload(long minMillis) {
-        return supply == Credit.Supply.OVERLOADED && (hasOpenRequest || updateMillis >= minMillis);
+    /** The supply, if a Submit stream has stated it since minMillis, or has not withdrawn a shortage for an open request. */
+    Credit.@Nullable Supply findStatement(long minMillis) {
+        return hasStream && (updateMillis >= minMillis || (hasOpenRequest && !isStanding())) ? supply : null;
     }
 
-    boolean deniesOverload(long minMillis) {
-        return supply != Credit.Supply.OVERLOADED
-                && hasStream
-                && (updateMillis >= minMillis || (hasOpenRequest && !isStanding()));
+    boolean hasOpenRequest() {
+        return hasOpenRequest;
     }
 
     boolean awaitsPassingShortage() {

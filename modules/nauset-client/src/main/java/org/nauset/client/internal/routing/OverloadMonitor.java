@@ -1,5 +1,7 @@
 package org.nauset.client.internal.routing;
 
+import java.util.function.Predicate;
+import org.nauset.protocol.grpc.Credit;
 import static org.nauset.client.internal.routing.FlowParameters.BACKLOG_GROWTH_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.CLAIM_VALIDITY_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.CLAIM_WAIT_MILLIS;
@@ -41,9 +43,10 @@ final class OverloadMonitor {
 
     /** Returns Integer.MAX_VALUE if there is no limit. */
     int computeInFlightLimit(long nowMillis) {
+        long latencyMillis = nowMillis < claimEndMillis ? OVERLOAD_LATENCY_MILLIS : FlowParameters.BACKLOG_LATENCY_MILLIS;
         return isOverloaded(nowMillis)
                 ? (int) (MIN_IN_FLIGHT_COUNT
-                        + recentReceipts.getSum(nowMillis) * OVERLOAD_LATENCY_MILLIS / PROMISED_LATENCY_MILLIS)
+                        + recentReceipts.getSum(nowMillis) * latencyMillis / PROMISED_LATENCY_MILLIS)
                 : Integer.MAX_VALUE;
     }
 
@@ -58,16 +61,24 @@ final class OverloadMonitor {
      * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
-        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS) && hasClaimMajority(pool, nowMillis)) {
+        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS) && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
     }
 
-    static boolean hasClaimMajority(LinkPool pool, long nowMillis) {
-        long minMillis = nowMillis - CLAIM_VALIDITY_MILLIS;
-        int claimCount = pool.countLinks(link -> link.credit.claimsOverload(minMillis));
-        return claimCount >= Math.min(2, pool.getLinks().size())
-                && claimCount > pool.countLinks(link -> link.credit.deniesOverload(minMillis));
+    /** Whether at least two links state such a supply, and more than state another. */
+    static boolean hasMajority(LinkPool pool, Predicate<Credit.Supply> filter, long nowMillis) {
+        int matchCount = 0;
+        int otherCount = 0;
+        for (Link link : pool.getLinks()) {
+            Credit.Supply supply = link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
+            if (supply != null && filter.test(supply)) {
+                matchCount++;
+            } else if (supply != null) {
+                otherCount++;
+            }
+        }
+        return matchCount >= Math.min(2, pool.getLinks().size()) && matchCount > otherCount;
     }
 
     /**

@@ -1,5 +1,7 @@
 package org.nauset.client.internal.routing;
 
+import org.nauset.protocol.grpc.Credit;
+import com.google.common.primitives.Longs;
 import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
 
 import java.util.Comparator;
@@ -43,7 +45,7 @@ public final class Router {
     public static final long EPOCH_POLL_INTERVAL_MILLIS = 5000;
 
     /** About what a validator orders in one latency. It bounds what a liar with false credit can withhold. */
-    private static final int WINDOW_UNIT_COUNT = 8;
+    private static final int WINDOW_UNIT_COUNT = 6;
     /** An ordered gateway cannot overflow to a second link. */
     private static final int ORDERED_WINDOW_UNIT_COUNT = 16;
     /** Late envelopes are resent together at this interval, not one request each. */
@@ -284,6 +286,7 @@ public final class Router {
                 primary == null ? -1 : primary.validatorIndex,
                 pool.getLinks().size(),
                 timing.getLatencyMillis(),
+                needsLink() && requester.isAwaitingCredit(),
                 findLastError());
     }
 
@@ -382,14 +385,15 @@ public final class Router {
                 nowMillis - Math.min(oldest == null ? nowMillis : oldest.addedMillis, startMillis),
                 timing.isRecovering(nowMillis) || pool.findNearest(link -> link.credit.awaitsPassingShortage()) != null,
                 nowMillis);
-        timing.setCongested(overload.isOverloaded(nowMillis) || OverloadMonitor.hasClaimMajority(pool, nowMillis));
+        timing.setCongested(overload.isOverloaded(nowMillis) || OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
         long requestMillis = requester.requestCredit(
                 envelopes.getQueuedCost() + waiting.getCost(),
                 waitedMillis,
                 next != null && next.hasPriority(),
                 selector.findPrimary(),
                 nowMillis);
-        return Math.min(requestMillis, overload.getEndMillis(nowMillis));
+        boolean awaitsClaims = waitedMillis >= 0 && waitedMillis < FlowParameters.CLAIM_WAIT_MILLIS;
+        return Longs.min(requestMillis, overload.getEndMillis(nowMillis), awaitsClaims ? startMillis + FlowParameters.CLAIM_WAIT_MILLIS : Long.MAX_VALUE);
     }
 
     private void sendQueued(boolean usesSuspects, long nowMillis) {
@@ -439,6 +443,7 @@ public final class Router {
 
     private void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
         envelopes.sendCopy(envelope, link, nowMillis);
+        requester.recordSend(nowMillis);
 
         if (link.isOnTrial
                 || ((selector.findPrimary() == null || getWaitedMillis(nowMillis) >= timing.getTimeoutMillis())

@@ -10,4 +10,5 @@ public record RouterStatistics(
         int primaryValidatorIndex,
         int linkCount,
         long latencyMillis,
+        boolean isAwaitingCredit,
         @Nullable ClientException lastError) {}

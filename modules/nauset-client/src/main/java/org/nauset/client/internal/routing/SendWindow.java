@@ -56,9 +56,9 @@ final class SendWindow {
         return inFlightBytes < 4 * smallBytes;
     }
 
-    /** Whether the link holds less than an eighth of the largest window, which is one unit for an unordered gateway. */
+    /** Whether the link holds less than a sixth of the largest window, which is one unit for an unordered gateway. */
     boolean isLightlyLoaded() {
-        return inFlightBytes < maxBytes / 8;
+        return inFlightBytes < maxBytes / 6;
     }
 
     boolean isRefusing() {

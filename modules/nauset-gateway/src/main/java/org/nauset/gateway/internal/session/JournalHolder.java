@@ -250,13 +250,13 @@ final class JournalHolder implements AutoCloseable {
         }
     }
 
-    /** G8: the height does not advance while envelopes wait and no receipt arrives. */
+    /** G8: the height does not advance while envelopes wait and no receipt arrives, unless they wait for credit. */
     private void publishHeight(boolean hasReceipt) throws JournalException {
         long nowMillis = context.clock().getMonotonicMillis();
         replayProgressMillis = hasReceipt ? nowMillis : replayProgressMillis;
         boolean isReplaying = opener.isAttemptFinal() && nowMillis - replayProgressMillis < REPLAY_TIMEOUT_MILLIS;
         boolean hasWaitingEnvelopes = state == SessionState.OPENING ? !isReplaying : table.getCount() > 0;
-        if (hasReceipt || !hasWaitingEnvelopes) {
+        if (hasReceipt || !hasWaitingEnvelopes || channel.getStatistics().isAwaitingCredit()) {
             publishedHeight = context.getVerifiedHeight();
         }
         journal.publishHeight(publishedHeight);

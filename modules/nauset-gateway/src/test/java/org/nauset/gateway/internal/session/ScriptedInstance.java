@@ -167,7 +167,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public GatewayStatistics getStatistics() {
-        return new GatewayStatistics(0, 100, 0, 0, 0, 0, 1, 0);
+        return new GatewayStatistics(0, 100, 0, 0, 0, 0, 1, 0, false);
     }
 
     @Override

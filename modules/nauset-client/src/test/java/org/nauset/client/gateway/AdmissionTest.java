@@ -1,0 +1,233 @@
+package org.nauset.client.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.client.ClientException;
+import org.nauset.client.fake.FullClusterPorts;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.protocol.api.CreditCost;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.Credit.Supply;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.client.sealing.PreparedInstruction;
+
+/** One gateway whose validators grant credit as the test says. Each payload is its call's index. Times are simulated. */
+class AdmissionTest {
+    private static final int COST = CreditCost.computeCost(createPayload(0));
+
+    private final FullClusterPorts ports = new FullClusterPorts();
+    private final List<CompletableFuture<Submission>> results = new ArrayList<>();
+
+    @Test
+    void refusesUnsignedAfterOneSecondOfOverloadAndLeavesNoGap() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        submitInstructions(gateway, 10);
+
+        runFor(900);
+        assertThat(results).noneMatch(CompletableFuture::isDone);
+        runFor(400);
+
+        assertThat(results).allSatisfy(result -> assertFailure(result, ErrorCode.OVERLOADED));
+        assertThat(ports.listSignedEnvelopes()).isEmpty();
+        assertThat(gateway.getStatistics().refusedCount()).isEqualTo(10);
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        submitInstructions(gateway, 1);
+        runFor(1000);
+        assertThat(results.get(10).join().sequence()).isZero();
+        assertThat(listSignedIndexes()).containsExactly(10);
+    }
+
+    @Test
+    void refusesNothingWhileOneValidatorClaimsAnOverloadDuringAPause() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE);
+        ports.setSupplies(validatorIndex -> validatorIndex == 0 ? Supply.OVERLOADED : Supply.SCARCE);
+        submitInstructions(gateway, 10);
+
+        runFor(10_000);
+        assertThat(gateway.getStatistics().isAwaitingCredit()).isTrue();
+        assertThat(ports.listSignedEnvelopes()).isEmpty();
+        ports.setSupplies(validatorIndex -> validatorIndex == 0 ? Supply.OVERLOADED : Supply.STANDING);
+        runFor(1000);
+
+        assertThat(results).allMatch(result -> result.getNow(null).outcome().isDone());
+        assertThat(gateway.getStatistics().isAwaitingCredit()).isFalse();
+        assertThat(ports.getOverdraftCost()).isZero();
+    }
+
+    @Test
+    void refusesAfterThirtySecondsWithoutCredit() {
+        submitInstructions(openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE), 1);
+
+        runFor(29_900);
+        assertThat(results.get(0)).isNotDone();
+        runFor(400);
+
+        assertFailure(results.get(0), ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void givesASlowGrantOnlyToTimelyInstructions() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE);
+        submitInstructions(gateway, 2);
+        runFor(2000);
+        submitInstructions(gateway, 2);
+        runFor(200);
+
+        ports.grantCredit(0, 4L * COST);
+        runFor(100);
+        assertThat(listSignedIndexes()).containsExactly(2, 3);
+        ports.grantCredit(0, 4L * COST);
+        runFor(100);
+
+        assertThat(listSignedIndexes()).containsExactly(2, 3, 0, 1);
+    }
+
+    @Test
+    void numbersTheInstructionsOfAnOrderedGatewayInTheOrderOfTheCalls() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS.withOrdered(true), Supply.SCARCE);
+        submitInstructions(gateway, 2);
+        runFor(2000);
+        submitInstructions(gateway, 2);
+        runFor(200);
+
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(1000);
+
+        assertThat(results).extracting(result -> result.getNow(null).sequence()).containsExactly(0L, 1L, 2L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16})
+    void acceptsOnlyWhatAGrantCovers(int maxEnvelopeInstructions) {
+        Gateway gateway =
+                openGateway(GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(maxEnvelopeInstructions), Supply.SCARCE);
+        submitInstructions(gateway, 10);
+        runFor(200);
+
+        ports.grantCredit(0, 3L * COST);
+        runFor(100);
+
+        assertThat(results).filteredOn(CompletableFuture::isDone).hasSize(3);
+        assertThat(listSignedIndexes()).containsExactly(0, 1, 2);
+        assertThat(ports.listSignedEnvelopes()).hasSize(maxEnvelopeInstructions == 1 ? 3 : 1);
+    }
+
+    @Test
+    void neverSignsAnInstructionWhoseCallerHasTimedOut() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE);
+        submitInstructions(gateway, 2);
+        runFor(200);
+
+        results.get(0).cancel(false);
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(1000);
+
+        assertThat(listSignedIndexes()).containsExactly(1);
+        assertThat(results.get(1).join().sequence()).isZero();
+    }
+
+    @Test
+    void cancelsTheNumberIfTheRecorderThrows() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        PreparedInstruction prepared = PreparedInstruction.createUnsealed(
+                ports.getIdentity().computeId(), Instruction.createPublic(createPayload(0)));
+
+        CompletableFuture<Submission> result = gateway.submitAsync(prepared, sequence -> {
+            throw new ClientException(ErrorCode.MALFORMED, "the journal is full");
+        });
+        runFor(1000);
+
+        assertFailure(result, ErrorCode.MALFORMED);
+        assertThat(ports.listSignedEnvelopes()).extracting(Envelope::getKind).containsExactly(EntryKind.CANCELLATION);
+    }
+
+    @Test
+    void replacesTheOldestOverdueInstructionInAFullQueue() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS.withMaxInFlightInstructions(2), Supply.SCARCE);
+        submitInstructions(gateway, 3);
+        assertFailure(results.get(2), ErrorCode.OVERLOADED);
+        runFor(2000);
+
+        submitInstructions(gateway, 1);
+
+        assertFailure(results.get(0), ErrorCode.OVERLOADED);
+        assertThat(results.get(1)).isNotDone();
+        assertThat(results.get(3)).isNotDone();
+    }
+
+    @Test
+    void failsWaitingAndLaterInstructionsWhenItCloses() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE);
+        submitInstructions(gateway, 1);
+        runFor(200);
+        submitInstructions(gateway, 1);
+
+        gateway.close();
+        submitInstructions(gateway, 1);
+
+        assertThat(results).allSatisfy(result -> assertFailure(result, ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void limitsTheSynchronousCallOnceValidatorsClaimAnOverload() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        List<Submission> submissions = IntStream.range(0, 10)
+                .mapToObj(index -> gateway.submit(createPayload(index)))
+                .toList();
+
+        runFor(1000);
+        assertThat(gateway.waitForCapacity()).isNotDone();
+        assertThat(ports.listSignedEnvelopes()).isEmpty();
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(3000);
+
+        assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
+        assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(GatewaySettings.DEFAULTS.maxInFlightInstructions());
+    }
+
+    /** Returns once it has all of its links. */
+    private Gateway openGateway(GatewaySettings settings, Supply supply) {
+        ports.setCapacity(1000);
+        ports.setSupplies(validatorIndex -> supply);
+        Gateway gateway = Gateway.open(ports, settings, GatewayStart.FIRST_USE, receipt -> {});
+        runFor(40_000);
+        return gateway;
+    }
+
+    private void submitInstructions(Gateway gateway, int count) {
+        for (int index = 0; index < count; index++) {
+            results.add(gateway.submitAsync(createPayload(results.size())));
+        }
+    }
+
+    private void runFor(long durationMillis) {
+        ports.runUntil(ports.getMillis() + durationMillis);
+    }
+
+    private List<Integer> listSignedIndexes() {
+        return ports.listSignedEnvelopes().stream()
+                .flatMap(envelope -> envelope.getPayloads().stream())
+                .map(payload -> Ints.fromByteArray(payload.toByteArray()))
+                .toList();
+    }
+
+    private static Bytes createPayload(int index) {
+        return Bytes.wrap(Ints.toByteArray(index));
+    }
+
+    private static void assertFailure(CompletableFuture<Submission> result, ErrorCode expectedCode) {
+        assertThat(result.handle((submission, failure) -> failure).getNow(null))
+                .isInstanceOfSatisfying(
+                        ClientException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+    }
+}

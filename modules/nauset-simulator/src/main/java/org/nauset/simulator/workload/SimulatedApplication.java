@@ -1,5 +1,7 @@
 package org.nauset.simulator.workload;
 
+import org.nauset.client.sealing.PreparedInstruction;
+import org.nauset.client.sealing.Instruction;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +46,9 @@ final class SimulatedApplication {
     private long nextOrdinal;
     private long nextSequence;
     private long progressMicros;
+    /** The instructions that the gateway has neither accepted nor refused. */
+    private int waitingCount;
+
     private boolean isRevoked;
 
     SimulatedApplication(SimulatedPorts ports, GatewaySettings settings, ClientModel model) {
@@ -56,7 +61,7 @@ final class SimulatedApplication {
     }
 
     int getOpenCount() {
-        return model.isNeverEnrolled() ? 0 : openPayloads.size();
+        return model.isNeverEnrolled() ? 0 : openPayloads.size() + waitingCount;
     }
 
     /** When the application last got an outcome, or began to wait for one; now if it waits for none. */
@@ -80,6 +85,35 @@ final class SimulatedApplication {
             }
             return -1;
         }
+        recordAcceptance(submission, payload, deadline);
+        return submission.sequence();
+    }
+
+    /** Like {@link #submitPayload}, but the gateway accepts or refuses the instruction later. */
+    void submitPayloadAsync(Bytes payload, @Nullable Instant deadline) {
+        Gateway owner = gateway;
+        if (owner == null) {
+            return;
+        }
+        progressMicros = getProgressMicros();
+        waitingCount++;
+        var _ = owner.submitAsync(
+                        PreparedInstruction.createUnsealed(ports.clientId, Instruction.createPublic(payload).withDeadline(deadline)),
+                        _ -> {})
+                .whenComplete((submission, failure) -> {
+                    if (failure == null) {
+                        ports.context.coverage().incrementCount("gateway_admissions");
+                        recordAcceptance(submission, payload, deadline);
+                    } else if (((ClientException) failure).getCode() == ErrorCode.OVERLOADED) {
+                        ports.context.coverage().incrementCount("gateway_refusals");
+                    } else {
+                        handleClosure(owner, (ClientException) failure);
+                    }
+                    waitingCount--;
+                });
+    }
+
+    private void recordAcceptance(Submission submission, Bytes payload, @Nullable Instant deadline) {
         progressMicros = getProgressMicros();
         nextSequence = submission.sequence() + 1;
         openPayloads.put(submission.sequence(), payload);
@@ -90,8 +124,7 @@ final class SimulatedApplication {
         if (deadline != null) {
             openDeadlines.put(submission.sequence(), deadline);
         }
-        awaitOutcome(gateway, submission);
-        return submission.sequence();
+        awaitOutcome(Objects.requireNonNull(gateway), submission);
     }
 
     void cancelSequence(long sequence) {

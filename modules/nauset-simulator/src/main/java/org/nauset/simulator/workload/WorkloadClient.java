@@ -134,7 +134,11 @@ final class WorkloadClient {
         NavigableMap<Long, Bytes> accepted = new TreeMap<>();
         for (int index = 0; index < count; index++) {
             Bytes payload = random.drawBytes((int) random.drawLogUniform(1, maxPayloadBytes + 2L) - 1);
-            accepted.put(application.submitPayload(payload, drawDeadline(payload)), payload);
+            if (payload.getLength() % 3 == 0) {
+                application.submitPayloadAsync(payload, drawDeadline(payload));
+            } else {
+                accepted.put(application.submitPayload(payload, drawDeadline(payload)), payload);
+            }
         }
         accepted.remove(-1L);
         if (accepted.isEmpty()) {

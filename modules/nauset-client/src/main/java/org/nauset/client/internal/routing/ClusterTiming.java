@@ -44,7 +44,9 @@ final class ClusterTiming {
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    private boolean isCongested;
+    private boolean isOverloaded;
+    /** True if most of the links state a shortage. */
+    private boolean lacksCredit;
     private double maxBlockBytes;
     private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
@@ -84,14 +86,15 @@ final class ClusterTiming {
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * 0.3;
-        double minMillis = isCongested || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        double minMillis = isOverloaded || lacksCredit || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
         return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));
     }
 
-    void setCongested(boolean isCongested) {
-        this.isCongested = isCongested;
+    void setCreditState(boolean isOverloaded, boolean lacksCredit) {
+        this.lacksCredit = lacksCredit;
+        this.isOverloaded = isOverloaded;
     }
 
     long getLatencyMillis() {
@@ -103,9 +106,9 @@ final class ClusterTiming {
         return (long) (Math.min(1, fullness * fullness) * latencyMillis / 8);
     }
 
-    /** True if the gateway is overloaded, or most of its validators lack credit. Delays are then no single validator's fault. */
-    boolean isCongested() {
-        return isCongested;
+    /** True if the gateway is overloaded. Delays are then no single validator's fault. */
+    boolean isOverloaded() {
+        return isOverloaded;
     }
 
     /** True at rates for which validators delay envelopes to merge them, unless a disruption explains the rate. */

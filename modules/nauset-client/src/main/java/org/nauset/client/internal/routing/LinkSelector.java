@@ -75,7 +75,7 @@ final class LinkSelector {
     /** True if a search has ended since the copy was sent, and its link has included nothing since, without a stall or full blocks to explain that. */
     boolean hasLostSearch(EnvelopeCopy copy) {
         return primary != null
-                && !timing.isCongested()
+                && !timing.isOverloaded()
                 && copy.sentMillis > timing.getStallEndMillis()
                 && !copy.link.equals(primary)
                 && copy.sentMillis < searchEndMillis
@@ -170,7 +170,7 @@ final class LinkSelector {
         prepareTrial(nowMillis);
         runEndMillis = nowMillis + (timing.isHighLoad(nowMillis) ? HIGH_LOAD_RUN_MILLIS : RUN_MILLIS);
         runLink = selectReadyLink(envelope, null, nowMillis);
-        if (runLink == null && !isOrdered && timing.isRecovering(nowMillis) && !timing.isCongested()) {
+        if (runLink == null && !isOrdered && timing.isRecovering(nowMillis) && !timing.isOverloaded()) {
             // Slow blocks make honest links late, and a busy gateway needs their capacity.
             runLink = pool.findNearest(link -> link.isSuspect()
                     && isProven(link, nowMillis)
@@ -263,7 +263,7 @@ final class LinkSelector {
         if (isOrdered
                 || primaryLink.window.isLightlyLoaded()
                 || timing.isHighLoad(nowMillis)
-                || timing.isCongested()
+                || timing.isOverloaded()
                 || timing.isRecovering(nowMillis)) {
             return null;
         }
@@ -304,7 +304,7 @@ final class LinkSelector {
 
     /** A status call comes first, so that a frozen or lagging validator delays no envelope. A full cluster gets no trials. */
     private void prepareTrial(long nowMillis) {
-        if (primary == null || timing.isCongested() || isTrialReady || nowMillis < nextTrialMillis) {
+        if (primary == null || timing.isOverloaded() || isTrialReady || nowMillis < nextTrialMillis) {
             return;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
@@ -334,7 +334,7 @@ final class LinkSelector {
     /** After a disruption, waiting for proofs costs more than a loss would, so a link gets an equal share; after an outage, two. */
     private boolean isWithinBacklogShare(Link link, long nowMillis) {
         return timing.isRecovering(nowMillis)
-                && !timing.isCongested()
+                && !timing.isOverloaded()
                 && link.window.getInFlightBytes() * pool.countLinks(Link::isReady)
                         < (timing.isAfterOutage(nowMillis) ? 2 : 1) * envelopes.getSizeBytes();
     }

@@ -222,7 +222,7 @@ final class LossDetector {
         return selector.hasLostSearch(copy)
                 || (isOvertaken
                         && isLinkSilent
-                        && (!timing.isCongested() || timing.isRecovering(timing.getReceiptMillis())));
+                        && (!timing.isOverloaded() || timing.isRecovering(timing.getReceiptMillis())));
     }
 
     private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {

@@ -126,7 +126,7 @@ public final class Router {
 
     /** How long to collect the instructions of the next request. */
     public long computeFlushIntervalMillis(long nowMillis) {
-        return timing.isCongested()
+        return overload.isOverloaded(nowMillis)
                 ? FlowParameters.OVERLOAD_FLUSH_MILLIS
                 : Math.max(timing.computeBatchingMillis(), requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
     }
@@ -180,7 +180,7 @@ public final class Router {
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
-        long openUnitCount = timing.isCongested()
+        long openUnitCount = timing.isOverloaded()
                 ? 0
                 : envelopes.getSizeBytes()
                         / directory.getCommittee().parameters().maxUnitBytes();
@@ -385,7 +385,9 @@ public final class Router {
                 nowMillis - Math.min(oldest == null ? nowMillis : oldest.addedMillis, startMillis),
                 timing.isRecovering(nowMillis) || pool.findNearest(link -> link.credit.awaitsPassingShortage()) != null,
                 nowMillis);
-        timing.setCongested(overload.isOverloaded(nowMillis) || OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
+        timing.setCreditState(
+                overload.isOverloaded(nowMillis),
+                OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
         long requestMillis = requester.requestCredit(
                 envelopes.getQueuedCost() + waiting.getCost(),
                 waitedMillis,
@@ -457,7 +459,7 @@ public final class Router {
         if (waitedMillis >= timeoutMillis
                 && waitedMillis < MAX_DEFERRAL_MILLIS
                 && silenceMillis < SILENT_TIMEOUT_COUNT * timeoutMillis
-                && timing.isCongested()) {
+                && timing.isOverloaded()) {
             return LinkPool.Demand.DEFERRED;
         }
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {

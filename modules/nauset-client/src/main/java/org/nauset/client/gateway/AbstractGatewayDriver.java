@@ -1,6 +1,5 @@
 package org.nauset.client.gateway;
 
-import org.nauset.protocol.api.CreditCost;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.client.internal.routing.Router;
 import org.nauset.client.internal.routing.RouterStatistics;
 import org.nauset.client.internal.transport.ErrorTally;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
@@ -162,7 +162,8 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     final void scheduleFlush() {
         scheduleTask(nextFlushMillis - ports.getMillis(), () -> {
             long nowMillis = ports.getMillis();
-            nextFlushMillis = nowMillis + Math.max(minFlushIntervalMillis, router.computeFlushIntervalMillis(nowMillis));
+            nextFlushMillis =
+                    nowMillis + Math.max(minFlushIntervalMillis, router.computeFlushIntervalMillis(nowMillis));
             runGuarded(this::flushRequests);
         });
     }

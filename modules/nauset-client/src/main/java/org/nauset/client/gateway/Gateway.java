@@ -1,6 +1,5 @@
 package org.nauset.client.gateway;
 
-import java.util.function.Supplier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -212,7 +212,8 @@ public final class Gateway implements AutoCloseable {
         return submitAsync(() -> prepared, sequenceRecorder);
     }
 
-    private CompletableFuture<Submission> submitAsync(Supplier<PreparedInstruction> preparation, LongConsumer sequenceRecorder) {
+    private CompletableFuture<Submission> submitAsync(
+            Supplier<PreparedInstruction> preparation, LongConsumer sequenceRecorder) {
         CompletableFuture<Submission> result = new GuardedFuture<>();
         try {
             PreparedInstruction prepared = preparation.get();

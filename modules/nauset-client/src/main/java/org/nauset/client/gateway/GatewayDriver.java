@@ -431,7 +431,9 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     private boolean mayAwaitActivation() {
         ClientException error = getLastError();
         return batcher.getFormat() == WireFormat.V1
-                && (!heldRequests.isEmpty() || (needsHistoryCheck() && admission.getCount() > 0) || (error != null && error.getCode() == ErrorCode.MALFORMED));
+                && (!heldRequests.isEmpty()
+                        || (needsHistoryCheck() && admission.getCount() > 0)
+                        || (error != null && error.getCode() == ErrorCode.MALFORMED));
     }
 
     /** An activation invalidates every envelope of the earlier format, so each open one is signed again under the same numbers. */

@@ -35,6 +35,6 @@ public record GatewayStatistics(
                 router.primaryValidatorIndex(),
                 router.linkCount(),
                 router.latencyMillis(),
- router.isAwaitingCredit());
+                router.isAwaitingCredit());
     }
 }

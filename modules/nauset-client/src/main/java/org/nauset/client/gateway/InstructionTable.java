@@ -227,7 +227,9 @@ final class InstructionTable {
                         || (usedSequences.encloses(Range.closedOpen(-1L, sequence))
                                 && !usedSequences.contains(sequence)));
         if (!mayFillGap && !hasCapacity(sequence)) {
-            throw recordRefusals(1, "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes
+            throw recordRefusals(
+                    1,
+                    "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes
                             + " and lowestOpenSequence=" + getLowestSequence(sequence) + " is at the gateway's limit");
         }
     }

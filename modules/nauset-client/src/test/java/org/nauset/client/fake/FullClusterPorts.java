@@ -1,22 +1,20 @@
 package org.nauset.client.fake;
 
-import org.nauset.protocol.grpc.GatewayStatus;
-import org.nauset.protocol.grpc.Credit;
-import org.nauset.protocol.api.CreditCost;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.EntryLeaf;
@@ -27,7 +25,9 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.CreditRequest;
+import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.SubmitResponse;
 
 /** Sixteen validators in simulated time, with one queue for a gateway's envelopes. Other members fill every block. */

@@ -13,13 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.FullClusterPorts;
 import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.Credit.Supply;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.client.sealing.PreparedInstruction;
 
 /** One gateway whose validators grant credit as the test says. Each payload is its call's index. Times are simulated. */
 class AdmissionTest {
@@ -109,8 +109,8 @@ class AdmissionTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 16})
     void acceptsOnlyWhatAGrantCovers(int maxEnvelopeInstructions) {
-        Gateway gateway =
-                openGateway(GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(maxEnvelopeInstructions), Supply.SCARCE);
+        Gateway gateway = openGateway(
+                GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(maxEnvelopeInstructions), Supply.SCARCE);
         submitInstructions(gateway, 10);
         runFor(200);
 
@@ -192,7 +192,8 @@ class AdmissionTest {
         runFor(3000);
 
         assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
-        assertThat(gateway.getStatistics().inFlightLimit()).isEqualTo(GatewaySettings.DEFAULTS.maxInFlightInstructions());
+        assertThat(gateway.getStatistics().inFlightLimit())
+                .isEqualTo(GatewaySettings.DEFAULTS.maxInFlightInstructions());
     }
 
     /** Returns once it has all of its links. */
@@ -228,6 +229,7 @@ class AdmissionTest {
     private static void assertFailure(CompletableFuture<Submission> result, ErrorCode expectedCode) {
         assertThat(result.handle((submission, failure) -> failure).getNow(null))
                 .isInstanceOfSatisfying(
-                        ClientException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+                        ClientException.class,
+                        failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
     }
 }

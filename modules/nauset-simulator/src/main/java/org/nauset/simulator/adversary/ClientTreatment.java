@@ -1,13 +1,13 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.grpc.Credit;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.simulator.scenario.FaultAction;
 

@@ -1,6 +1,5 @@
 package org.nauset.simulator.cluster;
 
-import org.nauset.validator.submission.CreditAllocator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -15,6 +14,7 @@ import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.simulator.adversary.ClientTreatment;
 import org.nauset.simulator.workload.ClientApi;
+import org.nauset.validator.submission.CreditAllocator;
 
 /** Connects the workload to whichever process a validator is running. */
 record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {

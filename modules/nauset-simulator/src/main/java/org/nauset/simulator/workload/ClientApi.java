@@ -1,6 +1,5 @@
 package org.nauset.simulator.workload;
 
-import org.nauset.validator.submission.CreditAllocator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.simulator.adversary.ClientTreatment;
+import org.nauset.validator.submission.CreditAllocator;
 
 /** One validator's machine, as clients reach it. */
 public interface ClientApi {

@@ -1,7 +1,5 @@
 package org.nauset.simulator.workload;
 
-import org.nauset.client.sealing.PreparedInstruction;
-import org.nauset.client.sealing.Instruction;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +15,8 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
@@ -98,7 +98,9 @@ final class SimulatedApplication {
         progressMicros = getProgressMicros();
         waitingCount++;
         var _ = owner.submitAsync(
-                        PreparedInstruction.createUnsealed(ports.clientId, Instruction.createPublic(payload).withDeadline(deadline)),
+                        PreparedInstruction.createUnsealed(
+                                ports.clientId,
+                                Instruction.createPublic(payload).withDeadline(deadline)),
                         _ -> {})
                 .whenComplete((submission, failure) -> {
                     if (failure == null) {

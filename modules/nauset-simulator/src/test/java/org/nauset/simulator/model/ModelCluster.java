@@ -1,9 +1,5 @@
 package org.nauset.simulator.model;
 
-import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.api.CreditCost;
-import org.nauset.consensus.port.EnvelopeOutcome;
-import java.util.stream.IntStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -17,18 +13,20 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.nauset.consensus.port.EnvelopeOutcome;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.genesis.ProtocolParameters;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.simulator.model.ModelScenario.Incident;
 
 /**

@@ -1,29 +1,29 @@
 package org.nauset.simulator.model;
 
-import org.nauset.validator.submission.OutcomeListener;
-import org.nauset.validator.submission.CreditAllocator;
-import org.nauset.validator.submission.CreditAccount;
-import org.nauset.protocol.grpc.CreditRequest;
-import org.nauset.protocol.grpc.Credit;
-import org.nauset.protocol.api.CreditCost;
-import org.nauset.consensus.port.EnvelopeOutcome;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
+import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.Credit;
+import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
 import org.nauset.protocol.grpc.SubmitResponse;
 import org.nauset.simulator.model.ModelScenario.Incident;
+import org.nauset.validator.submission.CreditAccount;
+import org.nauset.validator.submission.CreditAllocator;
+import org.nauset.validator.submission.OutcomeListener;
 
 /** Both ends of one connection, with the network delay between them and the validator's processor costs. */
 final class ModelConnection implements GatewayConnection, OutcomeListener, CreditAccount.Listener {

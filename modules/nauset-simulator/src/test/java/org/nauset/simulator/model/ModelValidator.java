@@ -1,26 +1,19 @@
 package org.nauset.simulator.model;
 
-import org.nauset.validator.submission.SubmissionQueue;
-import org.nauset.validator.submission.AdmissionResult;
-import org.nauset.protocol.unit.UnitPayloadBuilder;
-import java.util.function.Predicate;
-import com.google.common.collect.Maps;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.unit.UnitPayloadBuilder;
 import org.nauset.simulator.model.ModelScenario.Incident;
+import org.nauset.validator.submission.AdmissionResult;
+import org.nauset.validator.submission.SubmissionQueue;
 
 /** A validator around the production admission code: its handshakes, its units and its lies to gateways. */
 final class ModelValidator {

@@ -8,8 +8,14 @@ import org.nauset.simulator.model.ModelScenario.Incident;
  * @param secondIncident a fault or cold start that begins with the incident
  * @param processorSlowdown multiplies all processor time from the onset
  */
-record ModelVariation(Incident secondIncident, double processorSlowdown, LiarCredit liarCredit, CreditUse creditUse, boolean submitsSynchronously) {
-    static final ModelVariation NONE = new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false);
+record ModelVariation(
+        Incident secondIncident,
+        double processorSlowdown,
+        LiarCredit liarCredit,
+        CreditUse creditUse,
+        boolean submitsSynchronously) {
+    static final ModelVariation NONE =
+            new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false);
 
     /** How a lying validator answers a request for credit. */
     enum LiarCredit {

@@ -205,7 +205,8 @@ public final class CreditAllocator {
                 isLoopLate || unitLimit != null || latencyMillis > SATURATED_LATENCY_MILLIS);
         window.recordRound(load.newPayloadBytes(), latencyMillis, detector.getState(), nowMillis);
         for (MemberCredit member : members) {
-            member.waitStartMillis = member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
+            member.waitStartMillis =
+                    member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
             if (member.waitStartMillis <= nowMillis - EXCESS_WAIT_MILLIS
                     || (isLoopLate && member.relativeRate > MAX_LIGHT_RELATIVE_RATE)) {
                 member.excessEndMillis = nowMillis + SHORTAGE_MILLIS;
@@ -266,7 +267,9 @@ public final class CreditAllocator {
     }
 
     private long computeSharedCost() {
-        return Math.max(MIN_STANDING_COST, Math.min(window.getBaseCost(), (long) window.computeSurgeWindowCost() / Math.max(1, accountCount)));
+        return Math.max(
+                MIN_STANDING_COST,
+                Math.min(window.getBaseCost(), (long) window.computeSurgeWindowCost() / Math.max(1, accountCount)));
     }
 
     private void issueGrants(long nowMillis) {

@@ -27,7 +27,7 @@ final class CreditWindow {
     private static final double MAX_INTAKE_UNIT_COUNT = 1.2;
 
     /** At the usual load, a longer queue is the burst of a failover, and drains by itself. */
-    private static final double USUAL_INTAKE_UNIT_COUNT = 3;
+    private static final double USUAL_INTAKE_UNIT_COUNT = 2.5;
 
     /** The own member's reserve holds the mean validator's rate at any latency that keeps the promise. */
     private static final double OWN_RESERVE_MILLIS = 2500;

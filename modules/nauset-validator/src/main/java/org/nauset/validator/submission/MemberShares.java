@@ -86,8 +86,8 @@ final class MemberShares {
      * @param isGranted true while grants divide the capacity, so that a low weight would only delay what has been granted
      */
     double assignFinishTime(int memberIndex, int cost, boolean isGranted) {
-        virtualFinishTimes[memberIndex] = Math.max(virtualTime, virtualFinishTimes[memberIndex])
-                + cost / (isGranted ? 1 : weights[memberIndex]);
+        virtualFinishTimes[memberIndex] =
+                Math.max(virtualTime, virtualFinishTimes[memberIndex]) + cost / (isGranted ? 1 : weights[memberIndex]);
         return virtualFinishTimes[memberIndex];
     }
 

@@ -47,6 +47,7 @@ final class ClusterTiming {
     private boolean isOverloaded;
     /** True if most of the links state a shortage. */
     private boolean lacksCredit;
+
     private double maxBlockBytes;
     private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
@@ -86,7 +87,9 @@ final class ClusterTiming {
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * 0.3;
-        double minMillis = isOverloaded || lacksCredit || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        double minMillis = isOverloaded || lacksCredit || isAfterOutage(receiptMillis)
+                ? OUTAGE_TIMEOUT_MILLIS
+                : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
         return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));

@@ -1,6 +1,5 @@
 package org.nauset.client.internal.routing;
 
-import org.nauset.protocol.grpc.Credit;
 import static org.nauset.client.internal.routing.FlowParameters.COST_PER_REQUEST;
 import static org.nauset.client.internal.routing.FlowParameters.CREDIT_VALIDITY_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.HEDGE_MILLIS;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.CreditRequest;
 
 /** Decides which credit a gateway uses, and which links it asks for more. */
@@ -67,7 +67,8 @@ final class CreditRequester {
     boolean checkCredit(Link link, SendHistory next, long nowMillis) {
         LinkCredit credit = link.credit;
         long minMillis = nowMillis - CREDIT_VALIDITY_MILLIS;
-        if (!credit.hasCredit() && (credit.findStatement(minMillis) == Credit.Supply.OVERLOADED || isSurge(nowMillis))) {
+        if (!credit.hasCredit()
+                && (credit.findStatement(minMillis) == Credit.Supply.OVERLOADED || isSurge(nowMillis))) {
             exhaustionMillis = nowMillis;
         }
         // A validator withdraws standing credit only in reply to a request, and an overload reaches all at once.

@@ -208,8 +208,9 @@ final class LinkSelector {
     /** An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. */
     private void leaveIfOthersHaveCredit(Link link, SendHistory envelope, long nowMillis) {
         if (nowMillis - envelope.startMillis >= FlowParameters.HEDGE_MILLIS
-                && pool.findNearest(other ->
-                                other.isReady() && requester.checkCredit(other, envelope, nowMillis) && other.credit.isStanding())
+                && pool.findNearest(other -> other.isReady()
+                                && requester.checkCredit(other, envelope, nowMillis)
+                                && other.credit.isStanding())
                         != null
                 && !link.credit.isStanding()) {
             link.window.extendPause(nowMillis + 2 * timing.getTimeoutMillis());

@@ -1,7 +1,5 @@
 package org.nauset.client.internal.routing;
 
-import java.util.function.Predicate;
-import org.nauset.protocol.grpc.Credit;
 import static org.nauset.client.internal.routing.FlowParameters.BACKLOG_GROWTH_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.CLAIM_VALIDITY_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.CLAIM_WAIT_MILLIS;
@@ -9,6 +7,9 @@ import static org.nauset.client.internal.routing.FlowParameters.MIN_IN_FLIGHT_CO
 import static org.nauset.client.internal.routing.FlowParameters.OVERLOAD_HOLD_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.OVERLOAD_LATENCY_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
+
+import java.util.function.Predicate;
+import org.nauset.protocol.grpc.Credit;
 
 /**
  * Decides whether the gateway is overloaded, and must refuse instructions. Usually its validators say so. The growth of its own
@@ -43,7 +44,8 @@ final class OverloadMonitor {
 
     /** Returns Integer.MAX_VALUE if there is no limit. */
     int computeInFlightLimit(long nowMillis) {
-        long latencyMillis = nowMillis < claimEndMillis ? OVERLOAD_LATENCY_MILLIS : FlowParameters.BACKLOG_LATENCY_MILLIS;
+        long latencyMillis =
+                nowMillis < claimEndMillis ? OVERLOAD_LATENCY_MILLIS : FlowParameters.BACKLOG_LATENCY_MILLIS;
         return isOverloaded(nowMillis)
                 ? (int) (MIN_IN_FLIGHT_COUNT
                         + recentReceipts.getSum(nowMillis) * latencyMillis / PROMISED_LATENCY_MILLIS)
@@ -61,7 +63,8 @@ final class OverloadMonitor {
      * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
-        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS) && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
+        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS)
+                && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
     }

@@ -1,7 +1,5 @@
 package org.nauset.client.internal.routing;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.envelope.EntryKind;
@@ -70,5 +68,4 @@ final class RoutedEnvelope extends SendHistory {
                 || envelope.getKind() != EntryKind.INSTRUCTION
                 || !envelope.getSessionId().isNone();
     }
-
 }

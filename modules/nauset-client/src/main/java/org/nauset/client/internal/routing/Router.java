@@ -1,17 +1,16 @@
 package org.nauset.client.internal.routing;
 
-import org.nauset.protocol.grpc.Credit;
-import com.google.common.primitives.Longs;
 import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
 
+import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
-import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -128,7 +127,9 @@ public final class Router {
     public long computeFlushIntervalMillis(long nowMillis) {
         return overload.isOverloaded(nowMillis)
                 ? FlowParameters.OVERLOAD_FLUSH_MILLIS
-                : Math.max(timing.computeBatchingMillis(), requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
+                : Math.max(
+                        timing.computeBatchingMillis(),
+                        requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
     }
 
     /**
@@ -395,13 +396,18 @@ public final class Router {
                 selector.findPrimary(),
                 nowMillis);
         boolean awaitsClaims = waitedMillis >= 0 && waitedMillis < FlowParameters.CLAIM_WAIT_MILLIS;
-        return Longs.min(requestMillis, overload.getEndMillis(nowMillis), awaitsClaims ? startMillis + FlowParameters.CLAIM_WAIT_MILLIS : Long.MAX_VALUE);
+        return Longs.min(
+                requestMillis,
+                overload.getEndMillis(nowMillis),
+                awaitsClaims ? startMillis + FlowParameters.CLAIM_WAIT_MILLIS : Long.MAX_VALUE);
     }
 
     private void sendQueued(boolean usesSuspects, long nowMillis) {
         while (needsLink()) {
             RoutedEnvelope envelope = envelopes.peekQueued();
-            SendHistory history = envelope != null ? envelope : new SendHistory(waiting.getOldestMillis(), !waiting.hasTimelyInstruction());
+            SendHistory history = envelope != null
+                    ? envelope
+                    : new SendHistory(waiting.getOldestMillis(), !waiting.hasTimelyInstruction());
             Link link = selector.selectLink(history, usesSuspects, nowMillis);
             if (link == null) {
                 return;

@@ -112,6 +112,8 @@ final class SendWindow {
 
     /** Each further refusal leaves a quarter, and at least one envelope. */
     private long getLimitBytes() {
-        return isRefusing() ? Math.max(1, smallBytes >> (wasUnavailable ? 0 : 2 * Math.min(Integer.SIZE / 2, pauseCount - 1))) : limitBytes;
+        return isRefusing()
+                ? Math.max(1, smallBytes >> (wasUnavailable ? 0 : 2 * Math.min(Integer.SIZE / 2, pauseCount - 1)))
+                : limitBytes;
     }
 }

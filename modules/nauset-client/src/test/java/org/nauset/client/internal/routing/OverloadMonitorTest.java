@@ -37,8 +37,7 @@ class OverloadMonitorTest {
             for (int stepIndex = 0; stepIndex < 20; stepIndex++) {
                 nowMillis += 100;
                 arrivalMillis.addAll(Collections.nCopies(1000, nowMillis));
-                assertThat(computeLimit())
-                        .isPositive();
+                assertThat(computeLimit()).isPositive();
             }
             for (int count = 0; count < 4000; count++) {
                 arrivalMillis.remove();
@@ -63,7 +62,11 @@ class OverloadMonitorTest {
     }
 
     private int computeLimit() {
-        monitor.reviewBacklog(arrivalMillis.size(), arrivalMillis.isEmpty() ? 0 : nowMillis - arrivalMillis.element(), false, nowMillis);
+        monitor.reviewBacklog(
+                arrivalMillis.size(),
+                arrivalMillis.isEmpty() ? 0 : nowMillis - arrivalMillis.element(),
+                false,
+                nowMillis);
         return monitor.computeInFlightLimit(nowMillis);
     }
 }

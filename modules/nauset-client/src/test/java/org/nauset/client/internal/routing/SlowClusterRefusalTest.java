@@ -49,7 +49,8 @@ class SlowClusterRefusalTest {
                 excessStartMillis = Math.min(excessStartMillis, nowMillis);
             }
             inFlightCount += SUBMISSIONS_PER_STEP;
-            monitor.reviewBacklog(inFlightCount, (long) inFlightCount * STEP_MILLIS / SUBMISSIONS_PER_STEP, false, nowMillis);
+            monitor.reviewBacklog(
+                    inFlightCount, (long) inFlightCount * STEP_MILLIS / SUBMISSIONS_PER_STEP, false, nowMillis);
             if (monitor.computeInFlightLimit(nowMillis) < inFlightCount) {
                 Preconditions.checkState(nowMillis >= excessStartMillis, "early refusal at nowMillis=%s", nowMillis);
                 return nowMillis - excessStartMillis;

@@ -126,11 +126,20 @@ class SealingProcessTest {
                 .getFirst();
         assertThat(entry.get("status").asText()).isEqualTo("valid");
         assertThat(decodePayload(entry)).isEqualTo("pay 1 to " + ACCOUNT);
+        assertThat(readInbox("new")).containsExactly("key_unavailable", "key_unavailable", PUBLIC_PAYLOAD, "pay 3 to " + ACCOUNT);
         runCommand("inbox", "import-disclosure", readerOption, getKeyringOption("new"), file)
                 .assertSuccess();
-        assertThat(runCommand("inbox", "disclose", readerOption, getKeyringOption("new"), position)
-                        .output())
-                .isEqualTo(disclosure);
+        assertThat(readInbox("new")).startsWith("pay 1 to " + ACCOUNT, "key_unavailable");
+        assertThat(readInbox("lost")).containsExactly("pay 1 to " + ACCOUNT, "pay 2 to " + ACCOUNT, PUBLIC_PAYLOAD, "key_unavailable");
+    }
+
+    /** The plaintext of each valid entry, and the status of any other. */
+    private List<String> readInbox(String keyringName) throws Exception {
+        return runCommand("inbox", "tail", readerOption, getKeyringOption(keyringName), "--from=0", "--count=4")
+                .parseLines()
+                .stream()
+                .map(entry -> entry.get("status").asText().equals("valid") ? decodePayload(entry) : entry.get("status").asText())
+                .toList();
     }
 
     private void checkSupportCommands(JsonNode receipt) throws Exception {
@@ -143,6 +152,7 @@ class SealingProcessTest {
                 .filteredOn(entry -> entry.path("attributes").has("directory_version"))
                 .hasSize(3)
                 .noneMatch(entry -> decodePayload(entry).contains(ACCOUNT));
+        runCommand("audit", "verify", getGenesisOption(), layout.getDataDirectory(2)).assertSuccess();
     }
 
     private JsonNode publishKey(int memberIndex, String keyringName, String... options) throws Exception {

@@ -1,5 +1,6 @@
 package org.nauset.fuzz;
 
+import org.nauset.protocol.block.BlockHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -55,8 +56,19 @@ public final class FuzzSupport {
     /** A block of five entries with a real checkpoint of the sample cluster. */
     public static CertifiedBlock createSignedBlock(long seed) {
         CertifiedBlock block = new SampleValues(seed).createBlock(5);
+        return new CertifiedBlock(
+                signHeader(block.getHeader()),
+                block.batch(),
+                block.records(),
+                block.entries(),
+                block.tree(),
+                block.inboxes());
+    }
+
+    /** A real checkpoint of the sample cluster. */
+    static Checkpoint signHeader(BlockHeader header) {
         byte[] message =
-                Checkpoint.createMessage(SampleValues.CONTEXT, block.getHeader().computeDigest());
+                Checkpoint.createMessage(SampleValues.CONTEXT, header.computeDigest());
         byte[][] shares = SampleValues.CLUSTER.memberSecrets().stream()
                 .limit(3)
                 .map(secrets -> BlsKeys.createSigningKey(
@@ -64,13 +76,7 @@ public final class FuzzSupport {
                         .sign(message))
                 .toArray(byte[][]::new);
         Bytes signature = Bytes.wrap(new NativeSignatureSchemes().combineShares(new int[] {0, 1, 2}, shares));
-        return new CertifiedBlock(
-                new Checkpoint(block.getHeader(), signature),
-                block.batch(),
-                block.records(),
-                block.entries(),
-                block.tree(),
-                block.inboxes());
+        return new Checkpoint(header, signature);
     }
 
     private static long measureAllocation(Class<? extends Exception> documentedType, ParserCall call) throws Exception {

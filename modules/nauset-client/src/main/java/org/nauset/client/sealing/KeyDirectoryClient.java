@@ -1,5 +1,6 @@
 package org.nauset.client.sealing;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The verified key directory of one ClientContext. Every checkpoint that the context verifies shows whether it is current, so
- * a process that gets receipts sends no request until a key is published. After its first sealed instruction, a process that
- * verifies no newer checkpoint asks a random validator every few seconds, to learn of a retired key before it seals for it.
+ * The verified key directory of one ClientContext. A sender must learn of a retired key before it seals for it, although f
+ * validators lie. So a quorum confirms the directory before the first sealing. After that, each receipt's checkpoint shows whether
+ * it is current, and only a process that has stopped sealing asks a random validator every few seconds.
  *
  * <p>Thread-safe; no method blocks. A future fails with a ClientException, and its dependents must not block.
  */
@@ -45,11 +46,11 @@ public final class KeyDirectoryClient {
     private final SharedFetch currentFetch = new SharedFetch(this::runCurrentFetch);
     private final SharedFetch confirmedFetch = new SharedFetch(this::runConfirmedFetch);
     private final SharedFetch poll = new SharedFetch(this::runPoll);
-    private final AtomicBoolean isPolling = new AtomicBoolean();
 
-    /** Those of the newest sender, because an earlier one may be revoked by now. */
-    private volatile @Nullable Credentials pollCredentials;
+    /** Those of a sender since the last poll was due, or null if there is none. An earlier sender may be revoked by now. */
+    private final AtomicReference<@Nullable Credentials> recentSender = new AtomicReference<>();
 
+    private volatile boolean isPolling;
     private volatile boolean isClosed;
 
     /** Use {@link ClientContext#getKeyDirectoryClient}. */
@@ -97,15 +98,14 @@ public final class KeyDirectoryClient {
     }
 
     /** Null if {@link #fetchCurrentDirectory} has to ask a validator. */
-    @SuppressWarnings("ReferenceEquality") // The comparison only spares a busy sender the volatile write.
     @Nullable
     KeyDirectory findCurrentDirectory(Credentials credentials) {
-        if (pollCredentials != credentials) {
-            pollCredentials = credentials;
+        if (recentSender.get() == null) {
+            recentSender.set(credentials);
         }
         BlockHeader header = context.getVerifier().getNewestHeader();
         KeyDirectory known = getDirectory();
-        return isPolling.get() && coversHeader(known, header) ? known : null;
+        return isPolling && coversHeader(known, header) ? known : null;
     }
 
     private KeyDirectory runVersionFetch(Credentials credentials) {
@@ -115,15 +115,13 @@ public final class KeyDirectoryClient {
     }
 
     private KeyDirectory runCurrentFetch(Credentials credentials) {
-        BlockHeader header = context.getVerifier().getNewestHeader();
-        // Before the polls start, the newest verified checkpoint can be of any age.
-        if (!isPolling.get() || !coversHeader(getDirectory(), header)) {
-            downloadUntil(credentials, candidate -> coversHeader(candidate, header));
+        if (isPolling) {
+            return downloadCurrentDirectory(credentials);
         }
-        if (!isPolling.getAndSet(true)) {
-            schedulePoll();
-        }
-        return getDirectory();
+        KeyDirectory confirmed = runConfirmedFetch(credentials);
+        isPolling = true;
+        schedulePoll(credentials);
+        return confirmed;
     }
 
     private KeyDirectory runConfirmedFetch(Credentials credentials) {
@@ -134,6 +132,10 @@ public final class KeyDirectoryClient {
     KeyDirectory confirmDirectory(Credentials credentials, Duration timeout) {
         checkOpen();
         EndPositionQuery.findEnd(context, credentials, timeout);
+        return downloadCurrentDirectory(credentials);
+    }
+
+    private KeyDirectory downloadCurrentDirectory(Credentials credentials) {
         BlockHeader header = context.getVerifier().getNewestHeader();
         return coversHeader(getDirectory(), header)
                 ? getDirectory()
@@ -165,29 +167,33 @@ public final class KeyDirectoryClient {
                         known -> known.getVersion() < downloaded.getVersion() ? downloaded : known));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
-    private void schedulePoll() {
-        BlockHeader previousHeader = context.getVerifier().getNewestHeader();
+    private void schedulePoll(Credentials credentials) {
+        BlockHeader header = context.getVerifier().getNewestHeader();
         // The jitter separates processes that start together.
         long delayMillis = ThreadLocalRandom.current().nextLong(POLL_INTERVAL_MILLIS * 4 / 5, POLL_INTERVAL_MILLIS);
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(() -> {
-                    BlockHeader header = context.getVerifier().getNewestHeader();
-                    Credentials credentials = pollCredentials;
-                    if (isClosed || credentials == null) {
-                        return;
-                    }
-                    if (header != null && !header.equals(previousHeader) && coversHeader(getDirectory(), header)) {
-                        schedulePoll();
-                        return;
-                    }
-                    poll.requestRun(credentials).whenComplete((result, failure) -> {
-                        if (failure != null) {
-                            LOGGER.debug("A poll of the key directory has failed", failure);
-                        }
-                        schedulePoll();
-                    });
-                });
+                .execute(() -> pollUnlessCurrent(credentials, header));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
+    private void pollUnlessCurrent(Credentials earlierCredentials, @Nullable BlockHeader earlierHeader) {
+        if (isClosed) {
+            return;
+        }
+        Credentials sender = recentSender.getAndSet(null);
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        // A newer header alone does not suffice: a reader may be replaying old blocks.
+        if (sender != null && !Objects.equals(header, earlierHeader) && coversHeader(getDirectory(), header)) {
+            schedulePoll(sender);
+            return;
+        }
+        Credentials credentials = Objects.requireNonNullElse(sender, earlierCredentials);
+        poll.requestRun(credentials).whenComplete((result, failure) -> {
+            if (failure != null) {
+                LOGGER.debug("A poll of the key directory has failed", failure);
+            }
+            schedulePoll(credentials);
+        });
     }
 
     private KeyDirectory runPoll(Credentials credentials) {

@@ -53,7 +53,7 @@ public final class KeyPublisher {
      * Publishes the keyring's unpublished key, or else a new one. So each successful call rotates the member's key.
      *
      * @param retiresPrevious if true, instructions that are sealed for an earlier key become undeliverable
-     * @throws ClientException MALFORMED if the keyring has several unpublished keys; REGISTRY_FULL after 64 keys in one epoch; or
+     * @throws ClientException MALFORMED if the keyring has several unpublished keys, or any at a retirement; REGISTRY_FULL after 64 keys in one epoch; or
      *     UNAVAILABLE, whose message names a key that may still become final
      */
     public PublishedKey publishKey(Keyring keyring, boolean retiresPrevious, Duration timeout) {
@@ -67,6 +67,12 @@ public final class KeyPublisher {
                     "the keyring has the unpublished publicKeys=%s; select one with --public-key"
                             .formatted(
                                     unpublishedKeys.stream().map(Bytes::toHex).toList()));
+        }
+        if (retiresPrevious && !unpublishedKeys.isEmpty()) {
+            throw new ClientException(
+                    ErrorCode.MALFORMED,
+                    "the keyring's unpublished publicKey=" + unpublishedKeys.get(0).toHex()
+                            + " may be stolen with the previous one; name it, or a key from nauset member create-key, with --public-key");
         }
         Bytes publicKey = unpublishedKeys.isEmpty() ? keyring.createKey() : unpublishedKeys.get(0);
         return submitPublication(

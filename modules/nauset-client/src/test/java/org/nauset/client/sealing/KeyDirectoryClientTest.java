@@ -72,6 +72,14 @@ class KeyDirectoryClientTest extends SealingFixture {
     }
 
     @Test
+    void aCutOffValidatorHidesNoRetirementFromANewProcess() {
+        cluster.getValidator(0).setBehavior(Behavior.CUT_OFF);
+        keyrings.orderKey(2, true);
+
+        assertThat(cluster.openGateway(0).sealInstruction(SEALED).attributes().getDirectoryVersion()).isEqualTo(3);
+    }
+
+    @Test
     void pagesAreJoinedAndASilentValidatorIsSkipped() {
         cluster.getValidator(0).setBehavior(Behavior.SILENT);
         setFilters(page -> page.toBuilder()

@@ -57,6 +57,7 @@ class KeyPublisherTest extends SealingFixture {
     @Test
     void refusesAnAmbiguousKeyringAndAKeyThatItLacks() {
         Bytes publicKey = keyring.createKey();
+        assertThatThrownBy(() -> publisher.publishKey(keyring, true, TIMEOUT)).hasMessageContaining("may be stolen");
         keyring.createKey();
 
         assertThatThrownBy(() -> publisher.publishKey(keyring, false, TIMEOUT))

@@ -117,6 +117,31 @@ class SealingProcessTest {
         String disclosure = runCommand("inbox", "disclose", readerOption, getKeyringOption("sender"), position)
                 .assertSuccess()
                 .output();
+        Path payloadFile = commandDirectory.resolve("ciphertext");
+        Path receiptFile = Files.writeString(
+                commandDirectory.resolve("archived-receipt"),
+                runCommand(
+                                "audit",
+                                "receipt",
+                                getGenesisOption(),
+                                position,
+                                "--payload-output",
+                                payloadFile,
+                                layout.getDataDirectory(1))
+                        .assertSuccess()
+                        .output());
+        assertThat(runCommand(
+                                "inbox",
+                                "disclose",
+                                readerOption,
+                                getKeyringOption("lost"),
+                                "--receipt",
+                                receiptFile,
+                                "--payload",
+                                payloadFile)
+                        .assertSuccess()
+                        .output())
+                .isEqualTo(disclosure);
         Path file = Files.writeString(
                 commandDirectory.resolve("disclosure"), "\uFEFF" + disclosure.replace("\n", "\r\n\r\n"));
 
@@ -126,11 +151,13 @@ class SealingProcessTest {
                 .getFirst();
         assertThat(entry.get("status").asText()).isEqualTo("valid");
         assertThat(decodePayload(entry)).isEqualTo("pay 1 to " + ACCOUNT);
-        assertThat(readInbox("new")).containsExactly("key_unavailable", "key_unavailable", PUBLIC_PAYLOAD, "pay 3 to " + ACCOUNT);
+        assertThat(readInbox("new"))
+                .containsExactly("key_unavailable", "key_unavailable", PUBLIC_PAYLOAD, "pay 3 to " + ACCOUNT);
         runCommand("inbox", "import-disclosure", readerOption, getKeyringOption("new"), file)
                 .assertSuccess();
         assertThat(readInbox("new")).startsWith("pay 1 to " + ACCOUNT, "key_unavailable");
-        assertThat(readInbox("lost")).containsExactly("pay 1 to " + ACCOUNT, "pay 2 to " + ACCOUNT, PUBLIC_PAYLOAD, "key_unavailable");
+        assertThat(readInbox("lost"))
+                .containsExactly("pay 1 to " + ACCOUNT, "pay 2 to " + ACCOUNT, PUBLIC_PAYLOAD, "key_unavailable");
     }
 
     /** The plaintext of each valid entry, and the status of any other. */
@@ -138,7 +165,9 @@ class SealingProcessTest {
         return runCommand("inbox", "tail", readerOption, getKeyringOption(keyringName), "--from=0", "--count=4")
                 .parseLines()
                 .stream()
-                .map(entry -> entry.get("status").asText().equals("valid") ? decodePayload(entry) : entry.get("status").asText())
+                .map(entry -> entry.get("status").asText().equals("valid")
+                        ? decodePayload(entry)
+                        : entry.get("status").asText())
                 .toList();
     }
 
@@ -152,7 +181,8 @@ class SealingProcessTest {
                 .filteredOn(entry -> entry.path("attributes").has("directory_version"))
                 .hasSize(3)
                 .noneMatch(entry -> decodePayload(entry).contains(ACCOUNT));
-        runCommand("audit", "verify", getGenesisOption(), layout.getDataDirectory(2)).assertSuccess();
+        runCommand("audit", "verify", getGenesisOption(), layout.getDataDirectory(2))
+                .assertSuccess();
     }
 
     private JsonNode publishKey(int memberIndex, String keyringName, String... options) throws Exception {

@@ -1,6 +1,5 @@
 package org.nauset.fuzz;
 
-import org.nauset.protocol.block.BlockHeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -10,6 +9,7 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.crypto.BlsKeys;
@@ -67,8 +67,7 @@ public final class FuzzSupport {
 
     /** A real checkpoint of the sample cluster. */
     static Checkpoint signHeader(BlockHeader header) {
-        byte[] message =
-                Checkpoint.createMessage(SampleValues.CONTEXT, header.computeDigest());
+        byte[] message = Checkpoint.createMessage(SampleValues.CONTEXT, header.computeDigest());
         byte[][] shares = SampleValues.CLUSTER.memberSecrets().stream()
                 .limit(3)
                 .map(secrets -> BlsKeys.createSigningKey(

@@ -3,6 +3,7 @@ package org.nauset.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.client.sealing.DisclosureJson;
 import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.client.sealing.RecipientNames;
+import org.nauset.protocol.api.DirectoryAssembler;
+import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
@@ -28,6 +31,7 @@ import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.sealing.Disclosure;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.Keyring;
@@ -53,11 +57,13 @@ class SealingFuzzTest {
             byte[] privateKey = new byte[32];
             Arrays.fill(privateKey, (byte) memberIndex);
             Keyring keyring = Keyring.openOrCreate(root.resolve("member-" + memberIndex));
-            directory = directory.withPublications(List.of(new KeyPublication(memberIndex, keyring.addKey(privateKey), false)));
+            directory = directory.withPublications(
+                    List.of(new KeyPublication(memberIndex, keyring.addKey(privateKey), false)));
             KEYRINGS.add(keyring);
             OPENERS.add(new PayloadOpener(CLUSTER_ID, keyring));
         }
-        sealed = new PayloadSealer(CLUSTER_ID, GATEWAY_ID, 0).sealPayload(directory, Set.of(1), Bytes.wrap(new byte[20]));
+        sealed = new PayloadSealer(CLUSTER_ID, GATEWAY_ID, 0)
+                .sealPayload(directory, Set.of(1), Bytes.wrap(new byte[20]));
     }
 
     /** No exception is permitted, and both parties must get the same result. */
@@ -65,7 +71,8 @@ class SealingFuzzTest {
     @FuzzTest
     void fuzzSealedPayload(byte[] input) {
         Entry entry = createEntry(Bytes.wrap(input));
-        assertThat(OPENERS.get(0).openEntry(entry, directory)).isEqualTo(OPENERS.get(1).openEntry(entry, directory));
+        assertThat(OPENERS.get(0).openEntry(entry, directory))
+                .isEqualTo(OPENERS.get(1).openEntry(entry, directory));
     }
 
     @MethodSource("listDisclosures")
@@ -83,7 +90,8 @@ class SealingFuzzTest {
         FuzzSupport.checkParser(
                 input,
                 MalformedException.class,
-                () -> assertThat(PreparedInstruction.decode(Bytes.wrap(input)).encode()).isEqualTo(Bytes.wrap(input)));
+                () -> assertThat(PreparedInstruction.decode(Bytes.wrap(input)).encode())
+                        .isEqualTo(Bytes.wrap(input)));
     }
 
     @MethodSource("listRecipientLists")
@@ -92,7 +100,33 @@ class SealingFuzzTest {
         FuzzSupport.checkParser(
                 input,
                 ClientException.class,
-                () -> assertThat(RecipientNames.parseList(new String(input, StandardCharsets.UTF_8))).hasSizeBetween(1, 8));
+                () -> assertThat(RecipientNames.parseList(new String(input, StandardCharsets.UTF_8)))
+                        .hasSizeBetween(1, 8));
+    }
+
+    /** An accepted directory has the header's digest. */
+    @MethodSource("listDirectoryPages")
+    @FuzzTest
+    void fuzzDirectoryPage(byte[] input) throws Exception {
+        DirectoryPage page;
+        try {
+            page = DirectoryPage.parseFrom(input);
+        } catch (InvalidProtocolBufferException exception) {
+            return;
+        }
+        FuzzSupport.checkParser(input, MalformedException.class, () -> {
+            DirectoryAssembler.Result result =
+                    new DirectoryAssembler(KeyDirectory.EMPTY).addPage(page, SampleValues.GENESIS.createCommittee());
+            if (result != null) {
+                assertThat(result.directory().getDigest())
+                        .isEqualTo(result.checkpoint().header().directoryDigest());
+            }
+        });
+    }
+
+    static Stream<byte[]> listDirectoryPages() {
+        return Stream.of(InboxMessages.encodeDirectoryPage(createReceipt().checkpoint(), directory.getPublications(), 0)
+                .toByteArray());
     }
 
     static Stream<byte[]> listSealedPayloads() {
@@ -100,25 +134,41 @@ class SealingFuzzTest {
     }
 
     static Stream<byte[]> listDisclosures() {
-        Entry entry = createEntry(sealed.payload());
-        BlockHeader header = new BlockHeader(
-                WireFormat.V4, 1, Digest.ZERO, 0, 1, entry.getContentBytes(), entry.computeLeaf().computeDigest(),
-                Digest.ZERO, 0, Digest.ZERO, 0, Digest.ZERO, directory.getDigest());
-        Receipt receipt = new Receipt(entry.computeLeaf(), Bytes.EMPTY, FuzzSupport.signHeader(header));
+        Receipt receipt = createReceipt();
         String line = DisclosureJson.formatDisclosure(
-                Disclosure.create(CLUSTER_ID, receipt, entry.payload(), directory, KEYRINGS.get(1)));
+                Disclosure.create(CLUSTER_ID, receipt, sealed.payload(), directory, KEYRINGS.get(1)));
         assertThat(DisclosureJson.verifyLine(line, VERIFIER).receipt()).isEqualTo(receipt);
         return FuzzSupport.encodeTexts(line);
     }
 
     static Stream<byte[]> listPreparedInstructions() {
-        return Stream.of(new PreparedInstruction(GATEWAY_ID, sealed.attributes().withDeadlineMillis(1), sealed.payload())
-                .encode()
-                .toByteArray());
+        return Stream.of(
+                new PreparedInstruction(GATEWAY_ID, sealed.attributes().withDeadlineMillis(1), sealed.payload())
+                        .encode()
+                        .toByteArray());
     }
 
     static Stream<byte[]> listRecipientLists() {
         return FuzzSupport.encodeTexts("bank-7, index:9");
+    }
+
+    private static Receipt createReceipt() {
+        Entry entry = createEntry(sealed.payload());
+        BlockHeader header = new BlockHeader(
+                WireFormat.V4,
+                1,
+                Digest.ZERO,
+                0,
+                1,
+                entry.getContentBytes(),
+                entry.computeLeaf().computeDigest(),
+                Digest.ZERO,
+                0,
+                Digest.ZERO,
+                0,
+                Digest.ZERO,
+                directory.getDigest());
+        return new Receipt(entry.computeLeaf(), Bytes.EMPTY, FuzzSupport.signHeader(header));
     }
 
     private static Entry createEntry(Bytes payload) {

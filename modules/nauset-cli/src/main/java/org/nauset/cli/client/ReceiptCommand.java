@@ -51,7 +51,7 @@ public final class ReceiptCommand {
             throws IOException {
         Genesis genesis = GenesisFile.read(genesisFile);
         ReceiptVerifier verifier = new ReceiptVerifier(genesis);
-        Digest payloadDigest = payloadFile == null ? null : readPayloadDigest(payloadFile);
+        Digest payloadDigest = payloadFile == null ? null : EntryLeaf.computePayloadDigest(readPayload(payloadFile));
         long verifiedCount = LineFiles.verifyLines(receiptsFile, ReceiptJson.MAX_LINE_LENGTH, "receipt", json -> {
             EntryLeaf leaf = ReceiptJson.verifyLine(json, verifier).leaf();
             String kindName = leaf.kind().name().toLowerCase(Locale.ROOT);
@@ -75,9 +75,9 @@ public final class ReceiptCommand {
         StandardOutput.printLine(new ResultLine(verifiedCount));
     }
 
-    private static Digest readPayloadDigest(Path file) throws IOException {
+    public static Bytes readPayload(Path file) throws IOException {
         // A later epoch may have raised the genesis limit.
         MalformedException.checkRange("payloadBytes", Files.size(file), 0, ProtocolParameters.ENVELOPE_BYTES_LIMIT);
-        return EntryLeaf.computePayloadDigest(Bytes.wrap(Files.readAllBytes(file)));
+        return Bytes.wrap(Files.readAllBytes(file));
     }
 }

@@ -2,25 +2,32 @@ package org.nauset.cli.inbox;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.cli.client.LineFiles;
 import org.nauset.cli.client.LinePrinter;
+import org.nauset.cli.client.ReceiptCommand;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
 import org.nauset.client.line.InboxLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.client.sealing.DisclosureJson;
 import org.nauset.client.sealing.Disclosures;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.sealing.Keyring;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,6 +39,36 @@ import picocli.CommandLine.Parameters;
         description = "Reads the instructions that name the member as a recipient, and discloses sealed ones.")
 public final class InboxCommand {
     record ImportLine(long importedCount) {}
+
+    static final class EntrySelection {
+        @Option(
+                names = "--position",
+                required = true,
+                split = ",",
+                paramLabel = "P",
+                description = "The position of an entry that the member has sent or received.")
+        List<Long> positions = new ArrayList<>();
+
+        @ArgGroup(exclusive = false)
+        @Nullable
+        ArchivedEntry archivedEntry;
+    }
+
+    static final class ArchivedEntry {
+        @Option(
+                names = "--receipt",
+                required = true,
+                paramLabel = "FILE",
+                description = "For a pruned entry: the output of `nauset audit receipt`.")
+        Path receiptFile;
+
+        @Option(
+                names = "--payload",
+                required = true,
+                paramLabel = "FILE",
+                description = "That command's --payload-output.")
+        Path payloadFile;
+    }
 
     private static final String KEYRING_DESCRIPTION = "The directory of the member's private encryption keys.";
 
@@ -67,20 +104,23 @@ public final class InboxCommand {
             @Mixin ConfigOption configOption,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
                     Path keyringDirectory,
-            @Option(
-                            names = "--position",
-                            required = true,
-                            split = ",",
-                            paramLabel = "P",
-                            description = "The position of an entry that the member has sent or received.")
-                    List<Long> positions) {
-        positions.forEach(position -> UsageException.checkOptionRange("position", position, 0, ByteReader.MAX_COUNTER));
+            @ArgGroup(multiplicity = "1") EntrySelection selection)
+            throws IOException {
+        selection.positions.forEach(
+                position -> UsageException.checkOptionRange("position", position, 0, ByteReader.MAX_COUNTER));
         Keyring keyring = Keyring.open(keyringDirectory);
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config);
                 StandardOutput output = new StandardOutput()) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.READER);
-            for (long position : positions) {
+            ArchivedEntry archived = selection.archivedEntry;
+            if (archived != null) {
+                Receipt receipt = ReceiptJson.verifyLine(
+                        TextFiles.readText(archived.receiptFile, ReceiptJson.MAX_LINE_LENGTH), context.getVerifier());
+                output.writeLine(DisclosureJson.formatDisclosure(Disclosures.createDisclosure(
+                        context, credentials, keyring, receipt, ReceiptCommand.readPayload(archived.payloadFile))));
+            }
+            for (long position : selection.positions) {
                 output.writeLine(DisclosureJson.formatDisclosure(
                         Disclosures.fetchDisclosure(context, credentials, keyring, position)));
             }

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.reader.EntryBlock;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.client.reader.HistoryClient;
@@ -34,11 +35,22 @@ public final class Disclosures {
         try (HistoryClient history = new HistoryClient(context, credentials)) {
             receipt = history.fetchReceipt(position);
         }
+        return createDisclosure(context, credentials, keyring, receipt, fetchPayload(context, credentials, position));
+    }
+
+    /**
+     * Like {@link #fetchDisclosure}, for an entry that only an archive or the application still has. The cluster supplies the key
+     * directory, which is never pruned.
+     */
+    public static Disclosure createDisclosure(
+            ClientContext context, Credentials credentials, Keyring keyring, Receipt receipt, Bytes payload) {
+        CallbackGuard.checkMayBlock("Disclosures.createDisclosure");
+        context.getVerifier().verifyReceipt(receipt);
         return Disclosure.create(
                 context.getSigningContext().clusterId(),
                 receipt,
-                fetchPayload(context, credentials, position),
-                ClientException.joinCall(context.getKeyDirectoryClient().fetchCurrentDirectory(credentials)),
+                payload,
+                context.getKeyDirectoryClient().downloadCurrentDirectory(credentials),
                 keyring);
     }
 

@@ -1,12 +1,11 @@
 package org.nauset.client.sealing;
 
-import java.util.Objects;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -135,7 +134,8 @@ public final class KeyDirectoryClient {
         return downloadCurrentDirectory(credentials);
     }
 
-    private KeyDirectory downloadCurrentDirectory(Credentials credentials) {
+    /** Blocks until the directory has the keys of every verified checkpoint. */
+    KeyDirectory downloadCurrentDirectory(Credentials credentials) {
         BlockHeader header = context.getVerifier().getNewestHeader();
         return coversHeader(getDirectory(), header)
                 ? getDirectory()

@@ -71,7 +71,8 @@ public final class KeyPublisher {
         if (retiresPrevious && !unpublishedKeys.isEmpty()) {
             throw new ClientException(
                     ErrorCode.MALFORMED,
-                    "the keyring's unpublished publicKey=" + unpublishedKeys.get(0).toHex()
+                    "the keyring's unpublished publicKey="
+                            + unpublishedKeys.get(0).toHex()
                             + " may be stolen with the previous one; name it, or a key from nauset member create-key, with --public-key");
         }
         Bytes publicKey = unpublishedKeys.isEmpty() ? keyring.createKey() : unpublishedKeys.get(0);

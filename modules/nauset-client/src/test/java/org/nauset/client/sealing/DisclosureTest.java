@@ -38,7 +38,8 @@ class DisclosureTest extends SealingFixture {
         keyrings.orderKey(2, true);
         waitForOutcome(gateway.submit(PAYMENT));
 
-        assertThat(DisclosureJson.formatDisclosure(fetchDisclosure(0, submission))).isEqualTo(line);
+        assertThat(DisclosureJson.formatDisclosure(fetchDisclosure(0, submission)))
+                .isEqualTo(line);
         assertThat(verifyLine(line).openPayload(clusterId)).isEqualTo(new OpenedPayload(PayloadStatus.VALID, PAYMENT));
     }
 
@@ -63,20 +64,26 @@ class DisclosureTest extends SealingFixture {
                 .map(Bytes::toHex)
                 .toList();
 
-        assertRejected(disclosure, fields -> fields.put("payload", other.payload().toHex()), "payload digest");
+        assertRejected(
+                disclosure, fields -> fields.put("payload", other.payload().toHex()), "payload digest");
         assertRejected(disclosure, fields -> fields.put("seed", "00".repeat(32)), "seed does not give");
         assertRejected(disclosure, fields -> fields.put("seed", "00"), "seedBytes=1");
         assertRejected(disclosure, fields -> fields.put("directory", keys.subList(0, 1)), "directory");
-        assertRejected(disclosure, fields -> fields.put("directory", List.of(keys.get(0), keys.get(1), keys.get(1))), "directory");
+        assertRejected(
+                disclosure,
+                fields -> fields.put("directory", List.of(keys.get(0), keys.get(1), keys.get(1))),
+                "directory");
         assertRejected(disclosure, fields -> fields.put("plaintext", "pay 900"), "unknown field");
         assertRejected(disclosure, fields -> fields.remove("receipt"), "receipt");
-        assertThatThrownBy(() -> verifyLine(DisclosureJson.formatDisclosure(disclosure).replace("\"sequence\":0", "\"sequence\":1")))
+        assertThatThrownBy(() -> verifyLine(
+                        DisclosureJson.formatDisclosure(disclosure).replace("\"sequence\":0", "\"sequence\":1")))
                 .hasMessageContaining("is not in the block");
     }
 
     @Test
     void aDamagedCiphertextIsProvedInvalidAndADamagedKeyBlockHasNoDisclosure() {
-        assertThat(fetchDisclosure(2, submitDamaged(190)).openPayload(clusterId).status()).isEqualTo(PayloadStatus.INVALID);
+        assertThat(fetchDisclosure(2, submitDamaged(190)).openPayload(clusterId).status())
+                .isEqualTo(PayloadStatus.INVALID);
         Submission damagedSlot = submitDamaged(100);
         for (int memberIndex : List.of(0, 2)) {
             assertThatThrownBy(() -> fetchDisclosure(memberIndex, damagedSlot)).hasMessageContaining("status=invalid");
@@ -86,7 +93,8 @@ class DisclosureTest extends SealingFixture {
     @Test
     void aPublicEntryOrAThirdMemberGetsAnError() {
         assertThatThrownBy(() -> fetchDisclosure(2, gateway.submit(PAYMENT))).hasMessageContaining("is not sealed");
-        assertThatThrownBy(() -> fetchDisclosure(3, gateway.submit(SEALED))).hasMessageContaining("status=key_unavailable");
+        assertThatThrownBy(() -> fetchDisclosure(3, gateway.submit(SEALED)))
+                .hasMessageContaining("status=key_unavailable");
     }
 
     private Submission submitDamaged(int byteIndex) {
@@ -94,7 +102,8 @@ class DisclosureTest extends SealingFixture {
         byte[] payload = prepared.payload().toByteArray();
         payload[byteIndex] ^= 1;
         return gateway.submit(
-                new PreparedInstruction(prepared.gatewayId(), prepared.attributes(), Bytes.wrap(payload)), sequence -> {});
+                new PreparedInstruction(prepared.gatewayId(), prepared.attributes(), Bytes.wrap(payload)),
+                sequence -> {});
     }
 
     private Disclosure fetchDisclosure(int memberIndex, Submission submission) {

@@ -76,7 +76,8 @@ class KeyDirectoryClientTest extends SealingFixture {
         cluster.getValidator(0).setBehavior(Behavior.CUT_OFF);
         keyrings.orderKey(2, true);
 
-        assertThat(cluster.openGateway(0).sealInstruction(SEALED).attributes().getDirectoryVersion()).isEqualTo(3);
+        assertThat(cluster.openGateway(0).sealInstruction(SEALED).attributes().getDirectoryVersion())
+                .isEqualTo(3);
     }
 
     @Test

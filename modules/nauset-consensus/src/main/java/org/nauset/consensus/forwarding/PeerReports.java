@@ -49,16 +49,16 @@ final class PeerReports {
         hasNewReport = false;
         long[] rates = sortValues(ForwardingAllowance::uplinkBytesPerSecond);
         int reportCount = rates.length;
+        // Of two reports the better one counts, because one slow recipient says nothing about the own uplink.
+        int lowRank = (reportCount + 1) / 3;
+        int highRank = reportCount - 1 - reportCount / 3;
         if (reportCount >= 2 * faultBound) {
             // If the uplink serves the peers in turn, the last third waits as much longer as the middle third does.
-            double secondsPerByte = 2.0 / Math.max(1, rates[reportCount / 3])
-                    - 1.0 / Math.max(1, rates[reportCount - 1 - reportCount / 3]);
+            double secondsPerByte = 2.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]);
             estimatedBytesPerSecond = (long) (1 / secondsPerByte);
-            drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - reportCount / 3];
+            drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - lowRank];
         }
-        maxAllowanceBytesPerSecond = reportCount == 0
-                ? 0
-                : sortValues(ForwardingAllowance::bytesPerSecond)[reportCount - 1 - reportCount / 3];
+        maxAllowanceBytesPerSecond = reportCount == 0 ? 0 : sortValues(ForwardingAllowance::bytesPerSecond)[highRank];
     }
 
     /** 0 before the first estimate. */

@@ -79,6 +79,7 @@ import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.consensus.sync.Synchronizer;
+import org.nauset.consensus.sync.WorkerBacklog;
 import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -162,7 +163,8 @@ public final class ConsensusCore implements EpochCore {
         deliveries = new DeliveryTracker(context);
         fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries);
         fetchServer = new FetchServer(context, graph, forks.getAlertSender(), forks.getCertificates());
-        beacon = new Beacon(cluster, ports.tasks(), shareOffenders);
+        WorkerBacklog workers = new WorkerBacklog(ports.tasks(), ports.clock());
+        beacon = new Beacon(cluster, workers, shareOffenders, workers::getPrefetchRoundCount);
         orderer =
                 new Orderer(validatorCount, committee.parameters().fixedVotes(), state.getHistory(), beacon::findValue);
         acknowledgements =
@@ -205,7 +207,8 @@ public final class ConsensusCore implements EpochCore {
                 chain,
                 peerHeights,
                 historyReports,
-                new HeldUnits(committee, graph, pendingUnits, verification::isAttested));
+                new HeldUnits(committee, graph, pendingUnits, verification::isAttested),
+                workers);
         syncServer = new SyncServer(validatorCount, ports);
         statusExchange = new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks);
     }

@@ -33,6 +33,7 @@ import org.nauset.consensus.sync.HistoryReports;
 import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.Synchronizer;
+import org.nauset.consensus.sync.WorkerBacklog;
 import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
@@ -97,7 +98,8 @@ public final class FollowerCore implements EpochCore {
                 chain,
                 peerHeights,
                 historyReports,
-                new HeldUnits(committee, graph, new PendingUnits(committee, 0), verification::isAttested));
+                new HeldUnits(committee, graph, new PendingUnits(committee, 0), verification::isAttested),
+                new WorkerBacklog(ports.tasks(), ports.clock()));
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.TaskRunner;
@@ -15,11 +16,9 @@ import org.nauset.protocol.unit.UnitHeader;
 
 /** The common random value of each round: the threshold signature over the round number, from the shares in units. */
 public final class Beacon {
-    /** Values are computed this far above a round that the orderer needs. It needs none while blocks are downloaded. */
-    private static final int PREFETCH_ROUND_COUNT = 8;
-
     private final SigningContext context;
     private final ShareCombiner combiner;
+    private final IntSupplier prefetchRoundCount;
     private final NavigableMap<Long, ShareCombiner.Collector> collectors = new TreeMap<>();
     private final NavigableMap<Long, Bytes> values = new TreeMap<>();
     /** By round above highestNeededRound. Combining them all would queue useless work before that of a catch-up. */
@@ -28,7 +27,9 @@ public final class Beacon {
     private long lowestRound;
     private long highestNeededRound;
 
-    public Beacon(ClusterContext cluster, TaskRunner tasks, BitSet shareOffenders) {
+    /** @param prefetchRoundCount values are computed this far above a round that the orderer needs. It needs none while blocks are downloaded. */
+    public Beacon(ClusterContext cluster, TaskRunner tasks, BitSet shareOffenders, IntSupplier prefetchRoundCount) {
+        this.prefetchRoundCount = prefetchRoundCount;
         context = cluster.getEpochSigningContext();
         combiner = new ShareCombiner(cluster.getBeaconThresholdKey(), cluster.getSchemes(), tasks, shareOffenders);
     }
@@ -53,7 +54,7 @@ public final class Beacon {
 
     /** Starts to compute the values up to a few rounds above round. */
     public void prefetchValues(long round) {
-        highestNeededRound = Math.max(highestNeededRound, round + PREFETCH_ROUND_COUNT);
+        highestNeededRound = Math.max(highestNeededRound, round + prefetchRoundCount.getAsInt());
         while (!deferredHeaders.isEmpty() && deferredHeaders.firstKey() <= highestNeededRound) {
             deferredHeaders.pollFirstEntry().getValue().forEach(this::addShare);
         }

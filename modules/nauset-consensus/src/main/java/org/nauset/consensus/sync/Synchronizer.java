@@ -105,6 +105,7 @@ public final class Synchronizer {
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
     private final HeldUnits heldUnits;
+    private final WorkerBacklog workers;
     private final SyncSources sources;
     private final BlockDownloads blockDownloads;
     private final SnapshotDownloads snapshotDownloads;
@@ -135,7 +136,9 @@ public final class Synchronizer {
             BlockChain chain,
             PeerHeights peerHeights,
             HistoryReports reports,
-            HeldUnits heldUnits) {
+            HeldUnits heldUnits,
+            WorkerBacklog workers) {
+        this.workers = workers;
         this.context = context;
         this.chain = chain;
         this.peerHeights = peerHeights;
@@ -161,7 +164,7 @@ public final class Synchronizer {
     public void handleBlockReply(int peer, BlockReply reply) {
         // The critical workers are idle while nothing is decided, and the background ones starve on a busy host.
         blockDownloads.handleReply(
-                peer, reply, isDownloading() || isAwaitedByCluster() ? Priority.CRITICAL : Priority.BACKGROUND);
+                peer, reply, isDownloading() || mustCloseLag() ? Priority.CRITICAL : Priority.BACKGROUND);
     }
 
     public void handleSnapshotReply(int peer, SnapshotReply reply) {
@@ -259,7 +262,7 @@ public final class Synchronizer {
         } else if (state == State.STALLED || state == State.OBSERVING) {
             // A single claim may be a lie, so it extends the target only a little.
             targetHeight = Math.min(peerHeights.getHighestHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS);
-            if (isAwaitedByCluster()) {
+            if (mustCloseLag()) {
                 targetHeight = Math.max(targetHeight, peerHeights.getClusterHeight());
             }
         }
@@ -276,7 +279,7 @@ public final class Synchronizer {
         if (!context.isVoting() && peerHeights.getClusterHeight() > 0) {
             return State.OBSERVING;
         }
-        if (getStallMillis() >= STALL_MILLIS || isAwaitedByCluster()) {
+        if (getStallMillis() >= STALL_MILLIS || mustCloseLag()) {
             return State.STALLED;
         }
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
@@ -293,9 +296,12 @@ public final class Synchronizer {
         return !isDownloading() || (context.isVoting() && isBlockingCluster());
     }
 
-    /** True if the cluster may be waiting for this validator's shares, which it can sign only after the certified blocks. */
-    private boolean isAwaitedByCluster() {
-        return isLagging() && !blockProgress.isRising(context.getNowMillis());
+    /**
+     * True if the cluster may be waiting for this validator's shares, which it can sign only after the certified blocks, or if
+     * deciding is too slow to close the lag before that happens.
+     */
+    private boolean mustCloseLag() {
+        return isLagging() && (!blockProgress.isRising(context.getNowMillis()) || workers.isShortOfCpu());
     }
 
     private boolean isDownloading() {
@@ -463,8 +469,7 @@ public final class Synchronizer {
         }
         LongPredicate isNeeded = height -> !waitingBlocks.containsKey(height)
                 && running.stream()
-                        .noneMatch(download ->
-                                download.coversHeight(height) && !(height == nextHeight && needsHedge(download)));
+                        .noneMatch(download -> download.coversHeight(height) && !needsHedge(download, height));
         long[] heights = LongStream.rangeClosed(nextHeight, lastHeight)
                 .dropWhile(isNeeded.negate())
                 .takeWhile(isNeeded)
@@ -476,9 +481,14 @@ public final class Synchronizer {
         }
     }
 
-    /** The cluster may be waiting for a validator that is not far behind, so a slow reply earns its source little time. */
-    private boolean needsHedge(BlockDownload download) {
-        return download.state == Download.State.AWAITING_REPLY
+    /**
+     * The cluster may be waiting for a validator that is not far behind, so a slow reply earns its source little time. Beyond the
+     * next block, only a reply that has not begun to arrive is replaced, because a slow link would carry both.
+     */
+    private boolean needsHedge(BlockDownload download, long height) {
+        long nextHeight = chain.getCertifiedHeight() + 1;
+        return (height == nextHeight || (download.coversHeight(nextHeight) && download.progressBytes == 0))
+                && download.state == Download.State.AWAITING_REPLY
                 && sources.computeWaitMillis(download, isFarBehind()) >= HEDGE_MILLIS;
     }
 

@@ -3,12 +3,16 @@ package org.nauset.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.simulator.cluster.ProcessTiming;
 import org.nauset.simulator.host.Host;
@@ -57,7 +61,7 @@ class SlowValidatorTest {
 
     @Test
     void lagStaysBelowTwoSnapshotIntervalsAndOrderingResumes() {
-        long height = stopValidatorAfterALag();
+        long height = stopValidatorAfterALag(30_000);
         assertThat(cluster.getStatus(3).certifiedHeight()).isGreaterThan(height - 100);
 
         cluster.runFor(25_000);
@@ -68,7 +72,7 @@ class SlowValidatorTest {
     /** Deciding the 50 blocks of its lag would take 15 s. */
     @Test
     void downloadsItsLagOnceTheClusterWaits() {
-        long height = stopValidatorAfterALag();
+        long height = stopValidatorAfterALag(30_000);
 
         cluster.runFor(8000);
 
@@ -76,18 +80,43 @@ class SlowValidatorTest {
     }
 
     @Test
-    @ExpectedToFail("the validator must first work off its lag, with the CPU that it has")
     void orderingPausesForUnderThreeSeconds() {
-        long height = stopValidatorAfterALag();
+        long height = stopValidatorAfterALag(30_000);
 
         cluster.runFor(3000);
 
         assertThat(cluster.getReportedHeight()).isGreaterThan(height + 3);
     }
 
-    private long stopValidatorAfterALag() {
+    /** At some of these times, validator 2 stops with an open request for the next blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {10_730, 12_920, 15_000, 17_300, 20_000})
+    void pauseDoesNotDependOnTheTimeOfTheStop(int lagMillis) {
+        long height = stopValidatorAfterALag(lagMillis);
+
+        cluster.runFor(3000);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height + 3);
+    }
+
+    @Test
+    void decidesWithoutDownloadsOnceItHasCpuAgain() {
         taskMicros = TASK_MICROS;
-        cluster.runFor(30_000);
+        cluster.runFor(10_000);
+        taskMicros = 0;
+        cluster.runFor(2000);
+        List<BlockRequest> requests = new ArrayList<>();
+        cluster.recordBlockRequests(3, requests);
+
+        cluster.runFor(3000);
+
+        assertThat(requests).isEmpty();
+        assertThat(cluster.getStatus(3).certifiedHeight()).isGreaterThan(cluster.getReportedHeight() - 3);
+    }
+
+    private long stopValidatorAfterALag(int lagMillis) {
+        taskMicros = TASK_MICROS;
+        cluster.runFor(lagMillis);
         cluster.stopValidator(2);
         cluster.runFor(100);
         return cluster.getReportedHeight();

@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import logging
 import sqlite3
 import time
 from pathlib import Path
@@ -69,9 +70,12 @@ class Bank:
         for position, payer, account, answer_by in self.database.execute(query, (self.member_index,)).fetchall():
             kind = "accepted" if account == self.customer else "rejected"
             message = {"kind": kind, "payer": payer, "payee": self.member_index, "payment_position": position}
-            self.gateway.submit_message(
-                f"answer:{position}", json.dumps(message).encode(), rulebook.list_parties(message), answer_by
-            )
+            payload = json.dumps(message).encode()
+            try:
+                self.gateway.submit_message(f"answer:{position}", payload, rulebook.list_parties(message), answer_by)
+            except ValueError as error:
+                # For example, the payer has left the consortium. Its payment will time out.
+                logging.warning("position=%d cannot be answered: %s", position, error)
 
     def process_inbox(self) -> None:
         """A real bank would never return. The local clock only chooses where this example stops; it decides no payment."""

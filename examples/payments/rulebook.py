@@ -56,7 +56,7 @@ def is_valid_message(message: dict) -> bool:
 
 def parse_message(entry: dict) -> dict | None:
     """Any member can send any bytes. A message that breaks a rule has no effect at any party, and stops none."""
-    if entry["status"] != "valid":
+    if entry["status"] != "valid" or not entry["is_sealed"]:
         return None
     try:
         message = json.loads(base64.b64decode(entry["payload_base64"]))

@@ -52,7 +52,7 @@ def list_encodings(marker: bytes) -> list[bytes]:
 
 
 def check_confidentiality(work_directory: Path) -> None:
-    entries = json.loads((work_directory / "member-3/entries.json").read_text())["entries"]
+    entries = map(json.loads, (work_directory / "member-3/entries.jsonl").read_text().splitlines())
     ciphertexts = [base64.b64decode(entry["payload_base64"]) for entry in entries if entry["kind"] == "instruction"]
     validator_bytes = b"".join(file.read_bytes() for file in work_directory.glob("cluster/validators/0/data/*.log"))
     if len(ciphertexts) != SEALED_COUNT or not all(ciphertext in validator_bytes for ciphertext in ciphertexts):

@@ -61,7 +61,7 @@ class Check:
     def wait_for_payments(self, description: str, records_by_stream: dict[str, list[dict]]) -> None:
         expected_count = self.deployment.payment_count
         wait_until(description, lambda: min(map(count_payments, records_by_stream.values())) >= expected_count)
-        print(f"payment_count={expected_count}: {description}", flush=True)
+        print(f"{time.strftime('%X')} payment_count={expected_count}: {description}", flush=True)
 
     def restart_connectors(self, overrides: dict[str, object]) -> None:
         for stream in CURSOR_NAMES:
@@ -121,6 +121,20 @@ class Check:
         self.committed_records["late-key"] = records
         self.wait_for_payments("a task with a late key has resumed", self.committed_records)
 
+    def rewind_offset(self) -> None:
+        """Changes an offset as docs/kafka.md describes, and sends the resumed records to a new topic."""
+        self.kafka.stop_connector("inbox")
+        (stored,) = self.kafka.call_worker("GET", "/connectors/inbox/offsets")["offsets"]
+        if (stored["offset"] or {}).get("next_ordinal") != self.deployment.payment_count:
+            raise SystemExit(f"the worker reports offset={stored}; expected next_ordinal={self.deployment.payment_count}")
+        self.kafka.call_worker("PATCH", "/connectors/inbox/offsets", {"offsets": [stored | {"offset": {"next_ordinal": 5}}]})
+        records = self.collect_records("rewound", "read_committed")
+        self.kafka.configure_connector("inbox", "inbox", {"topic": "rewound"})
+        self.kafka.call_worker("PUT", "/connectors/inbox/resume")
+        wait_until("the connector has resumed", lambda: count_payments(records))
+        if (ordinal := next(record["ordinal"] for record in records if "ordinal" in record)) != 5:
+            raise SystemExit(f"the connector has resumed at ordinal={ordinal}; expected 5")
+
     def compare_topics(self) -> None:
         inbox = self.deployment.read_inbox()
         if [base64.b64decode(entry["payload_base64"]) for entry in inbox] != list(map(create_payload, range(len(inbox)))):
@@ -147,6 +161,7 @@ def main() -> None:
         check.kill_worker_under_load()
         check.install_missing_key()
         check.compare_topics()
+        check.rewind_offset()
 
 
 if __name__ == "__main__":

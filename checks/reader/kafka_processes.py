@@ -97,7 +97,8 @@ class KafkaProcesses:
         """Uses the configuration in docs/kafka.md, with the connector's name as its topic."""
         page = (REPOSITORY_ROOT / "docs/kafka.md").read_text()
         properties = json.loads(page.split("```json\n")[1].split("```")[0])
-        properties |= {"topic": name, "nauset.config": self.deployment.reader_config, "nauset.stream": stream}
+        properties |= {"topic": name, "offsets.storage.topic": f"{name}-offsets"}
+        properties |= {"nauset.config": self.deployment.reader_config, "nauset.stream": stream}
         properties |= {"nauset.keyring": self.deployment.keyring_directory, **(overrides or {})}
         if stream == "entries":
             del properties["nauset.keyring"], properties["nauset.allow.plaintext"]

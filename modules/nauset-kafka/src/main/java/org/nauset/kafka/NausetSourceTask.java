@@ -37,15 +37,11 @@ public final class NausetSourceTask extends SourceTask {
         ClientConfig config = ClientConfig.read(settings.configFile());
         clientContext = ClientContext.open(config);
         Credentials credentials = config.readCredentials(clientContext.getGenesis(), CallerRole.READER);
-        // The worker looks an offset up by the JSON of its partition, so the order of the fields must never vary.
-        Map<String, String> partition = new TreeMap<>();
-        partition.put(
-                "cluster_id",
-                clientContext.getSigningContext().clusterId().toBytes().toHex());
-        partition.put("stream", settings.kind().getName());
-        if (settings.kind() == StreamKind.INBOX) {
-            partition.put("member", Integer.toString(config.memberIndex()));
-        }
+        // One field, because the worker looks an offset up by its partition's JSON, and its REST API reorders several.
+        Map<String, String> partition = Map.of(
+                "stream",
+                clientContext.getSigningContext().clusterId().toBytes().toHex() + "/" + settings.kind().getName()
+                        + (settings.kind() == StreamKind.INBOX ? "/" + config.memberIndex() : ""));
         Map<String, Object> storedFields = context.offsetStorageReader().offset(partition);
         StreamOffset offset = storedFields == null
                 ? new StreamOffset(settings.fromCursor(), 0)

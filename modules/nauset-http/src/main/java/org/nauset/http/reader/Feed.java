@@ -19,6 +19,9 @@ final class Feed implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Feed.class);
     private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
 
+    /** How long a page waits for further lines that are already final. It is below the key retry interval. */
+    private static final Duration FILL_TIMEOUT = Duration.ofSeconds(1);
+
     /** Reading this many lines takes less time than opening a stream. */
     private static final long MAX_SKIPPED_LINE_COUNT = 10_000;
 
@@ -29,8 +32,8 @@ final class Feed implements AutoCloseable {
     private final LineWindow window;
     /** Whether the last read has found that the cluster advances, and has no further entry. */
     private boolean isCurrent;
-    /** Whether the end of the whole stream was near the window's when it was last known. */
-    private boolean isNearEnd;
+    /** The final lines above the window, as of the last progress. */
+    private long missingCount = Long.MAX_VALUE;
 
     private long progressNanos = System.nanoTime();
     private @Nullable Long firstUndecidedNanos;
@@ -59,7 +62,7 @@ final class Feed implements AutoCloseable {
         }
         // After an undecided line, the stream's watermark has stopped.
         return firstUndecidedNanos == null
-                && (cursor == endCursor || (isNearEnd && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
+                && (cursor == endCursor || (missingCount <= MAX_SKIPPED_LINE_COUNT && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
     }
 
     /**
@@ -76,8 +79,10 @@ final class Feed implements AutoCloseable {
             progressNanos = System.nanoTime();
             notifyAll();
         }
+        Long fillDeadlineNanos = null;
         while (true) {
-            if (cursor >= window.getEndCursor() && conclusiveError != null) {
+            long availableCount = window.getEndCursor() - cursor;
+            if (availableCount <= 0 && conclusiveError != null) {
                 throw createRefusal(cursor, conclusiveError);
             }
             if (!canServe(cursor)) {
@@ -85,20 +90,23 @@ final class Feed implements AutoCloseable {
             }
             long nowNanos = System.nanoTime();
             long waitNanos = deadlineNanos - nowNanos;
-            if (cursor < window.getEndCursor()) {
+            if (availableCount <= 0) {
+                if (waitNanos <= 0 && !isCurrent) {
+                    waitNanos = progressNanos + limits.progressTimeout().toNanos() - nowNanos;
+                    if (waitNanos <= 0) {
+                        throw createRefusal(cursor, lastError);
+                    }
+                }
+            } else if (waitNanos > 0 && window.getLine(cursor).isUndecided()) {
                 // An undecided line is no progress, and a consumer would repeat its request at once.
-                if (waitNanos <= 0 || !window.getLine(cursor).isUndecided()) {
-                    return window.createPage(cursor, maxLineCount);
-                }
                 waitNanos = Math.min(waitNanos, limits.keyRetryInterval().toNanos());
-            } else if (waitNanos <= 0) {
-                if (isCurrent) {
-                    return window.createPage(cursor, maxLineCount);
-                }
-                waitNanos = progressNanos + limits.progressTimeout().toNanos() - nowNanos;
-                if (waitNanos <= 0) {
-                    throw createRefusal(cursor, lastError);
-                }
+            } else {
+                fillDeadlineNanos = fillDeadlineNanos == null ? nowNanos + FILL_TIMEOUT.toNanos() : fillDeadlineNanos;
+                boolean isFilling = availableCount < maxLineCount && missingCount > 0 && !window.isFull() && conclusiveError == null;
+                waitNanos = isFilling ? fillDeadlineNanos - nowNanos : 0;
+            }
+            if (waitNanos <= 0) {
+                return window.createPage(cursor, maxLineCount);
             }
             TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
         }
@@ -171,12 +179,12 @@ final class Feed implements AutoCloseable {
         boolean wasCurrent = isCurrent;
         window.appendLines(lines, stream.getWatermark().toEpochMilli());
         lastError = stream.getLastError();
-        long missingCount = stream.getStatistics().certifiedPosition() - window.getEndCursor();
-        isCurrent = lines.isEmpty() && lastError == null && missingCount <= 0;
+        long newMissingCount = stream.getStatistics().certifiedPosition() - window.getEndCursor();
+        isCurrent = lines.isEmpty() && lastError == null && newMissingCount <= 0;
         if (isCurrent || !lines.isEmpty()) {
             progressNanos = System.nanoTime();
             conclusiveError = null;
-            isNearEnd = missingCount <= MAX_SKIPPED_LINE_COUNT;
+            missingCount = newMissingCount;
         }
         if (firstUndecidedNanos == null && lines.stream().anyMatch(EncodedLine::isUndecided)) {
             firstUndecidedNanos = System.nanoTime();

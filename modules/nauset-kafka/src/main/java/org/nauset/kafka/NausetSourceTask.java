@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,8 @@ public final class NausetSourceTask extends SourceTask {
         // One field, because the worker looks an offset up by its partition's JSON, and its REST API reorders several.
         Map<String, String> partition = Map.of(
                 "stream",
-                clientContext.getSigningContext().clusterId().toBytes().toHex() + "/" + settings.kind().getName()
+                clientContext.getSigningContext().clusterId().toBytes().toHex() + "/"
+                        + settings.kind().getName()
                         + (settings.kind() == StreamKind.INBOX ? "/" + config.memberIndex() : ""));
         Map<String, Object> storedFields = context.offsetStorageReader().offset(partition);
         StreamOffset offset = storedFields == null

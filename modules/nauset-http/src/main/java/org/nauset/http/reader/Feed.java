@@ -19,9 +19,6 @@ final class Feed implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Feed.class);
     private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
 
-    /** How long a page waits for further lines that are already final. It is below the key retry interval. */
-    private static final Duration FILL_TIMEOUT = Duration.ofSeconds(1);
-
     /** Reading this many lines takes less time than opening a stream. */
     private static final long MAX_SKIPPED_LINE_COUNT = 10_000;
 
@@ -62,7 +59,8 @@ final class Feed implements AutoCloseable {
         }
         // After an undecided line, the stream's watermark has stopped.
         return firstUndecidedNanos == null
-                && (cursor == endCursor || (missingCount <= MAX_SKIPPED_LINE_COUNT && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
+                && (cursor == endCursor
+                        || (missingCount <= MAX_SKIPPED_LINE_COUNT && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
     }
 
     /**
@@ -101,8 +99,13 @@ final class Feed implements AutoCloseable {
                 // An undecided line is no progress, and a consumer would repeat its request at once.
                 waitNanos = Math.min(waitNanos, limits.keyRetryInterval().toNanos());
             } else {
-                fillDeadlineNanos = fillDeadlineNanos == null ? nowNanos + FILL_TIMEOUT.toNanos() : fillDeadlineNanos;
-                boolean isFilling = availableCount < maxLineCount && missingCount > 0 && !window.isFull() && conclusiveError == null;
+                fillDeadlineNanos = fillDeadlineNanos == null
+                        ? nowNanos + limits.fillTimeout().toNanos()
+                        : fillDeadlineNanos;
+                boolean isFilling = availableCount < maxLineCount
+                        && missingCount > 0
+                        && !window.isFull()
+                        && conclusiveError == null;
                 waitNanos = isFilling ? fillDeadlineNanos - nowNanos : 0;
             }
             if (waitNanos <= 0) {

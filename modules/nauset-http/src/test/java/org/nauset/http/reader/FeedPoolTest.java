@@ -30,7 +30,7 @@ class FeedPoolTest {
 
     private final ScriptedStreams streams = new ScriptedStreams();
     private final ExecutorService consumers = Executors.newVirtualThreadPerTaskExecutor();
-    private FeedPool pool = createPool(new FeedLimits(2, TIMEOUT, TIMEOUT, Duration.ZERO));
+    private FeedPool pool = createPool(new FeedLimits(2, TIMEOUT, TIMEOUT, TIMEOUT, Duration.ZERO));
 
     @AfterEach
     void closePool() {
@@ -51,6 +51,12 @@ class FeedPoolTest {
         assertThat(page.nextCursor()).isEqualTo(15);
         assertThat(page.watermarkMillis()).isEqualTo(computeTimestamp(15));
         assertThat(pool.getOpenedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void firstPageOfANewStreamHasMoreThanItsFirstBlock() throws Exception {
+        streams.endCursor = 95;
+        assertThat(listCursors(readPage(0, 1000))).isEqualTo(listRange(0, 95));
     }
 
     @Test
@@ -121,7 +127,7 @@ class FeedPoolTest {
 
     @Test
     void longPollAtAnUndecidedLineReturnsOnceItsKeyIsInstalled() throws Exception {
-        pool = createPool(new FeedLimits(2, TIMEOUT, Duration.ofMillis(50), TIMEOUT));
+        pool = createPool(new FeedLimits(2, TIMEOUT, TIMEOUT, Duration.ofMillis(50), TIMEOUT));
         streams.endCursor = 1;
         streams.undecidedCursors.add(0L);
         Future<Page> page = startLongPoll(0);
@@ -135,7 +141,7 @@ class FeedPoolTest {
 
     @Test
     void streamWithoutProgressGivesItsCauseInPlaceOfAnEmptyPage() {
-        pool = createPool(new FeedLimits(2, Duration.ofMillis(20), TIMEOUT, TIMEOUT));
+        pool = createPool(new FeedLimits(2, Duration.ofMillis(20), TIMEOUT, TIMEOUT, TIMEOUT));
         streams.lastError = new ClientException(ErrorCode.UNAVAILABLE, "connection refused");
         waitUntil("the refusal has the cause", TIMEOUT, () -> readRefusal(0).contains("connection refused"));
     }
@@ -157,7 +163,7 @@ class FeedPoolTest {
 
     @Test
     void requestIsRefusedWhileLongPollsHoldEveryStream() throws Exception {
-        pool = createPool(new FeedLimits(1, Duration.ofMillis(20), TIMEOUT, Duration.ZERO));
+        pool = createPool(new FeedLimits(1, Duration.ofMillis(20), TIMEOUT, TIMEOUT, Duration.ZERO));
         Future<Page> page = startLongPoll(1_000_000);
         waitUntil("the stream is open", TIMEOUT, () -> pool.getFeedCount() == 1);
         pool.closeIdleFeeds();

@@ -43,7 +43,7 @@ import org.nauset.protocol.sealing.SealedPayload;
 class ReaderServiceTest {
     private static final int ENTRY_COUNT = 12;
     private static final FeedLimits LONG_TIMEOUTS =
-            new FeedLimits(8, FakeCluster.TIMEOUT, Duration.ofSeconds(2), FakeCluster.TIMEOUT);
+            new FeedLimits(8, FakeCluster.TIMEOUT, FakeCluster.TIMEOUT, Duration.ofSeconds(2), FakeCluster.TIMEOUT);
 
     @TempDir
     Path stateDirectory;
@@ -163,7 +163,9 @@ class ReaderServiceTest {
     @Test
     void unreachableClusterGets503WithTheCause() throws Exception {
         cluster.getValidators().forEach(FakeValidator::crash);
-        startService(new FeedLimits(8, Duration.ofMillis(50), Duration.ZERO, FakeCluster.TIMEOUT), 1 << 20);
+        startService(
+                new FeedLimits(8, Duration.ofMillis(50), FakeCluster.TIMEOUT, Duration.ZERO, FakeCluster.TIMEOUT),
+                1 << 20);
 
         FakeCluster.waitUntil(() -> readJson("/v1/entries?from_position=0", 503)
                 .get("message")
@@ -176,7 +178,9 @@ class ReaderServiceTest {
     @Test
     void stoppedClusterGets503AtItsEndButItsEntriesAreServed() throws Exception {
         cluster.getLedger().certifiesEmptyBlocks = false;
-        startService(new FeedLimits(8, Duration.ofMillis(50), Duration.ZERO, FakeCluster.TIMEOUT), 1 << 20);
+        startService(
+                new FeedLimits(8, Duration.ofMillis(50), FakeCluster.TIMEOUT, Duration.ZERO, FakeCluster.TIMEOUT),
+                1 << 20);
 
         assertThat(readJson("/v1/entries?from_position=11&wait_seconds=60", 200).get("entries"))
                 .hasSize(1);

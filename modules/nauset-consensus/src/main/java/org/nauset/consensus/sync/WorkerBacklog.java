@@ -15,7 +15,9 @@ public final class WorkerBacklog implements TaskRunner {
 
     private static final int MAX_PREFETCH_ROUND_COUNT = 8;
 
-    /** One pause of the process halves the prefetch only once, so it does not count as a shortage. */
+    /** After a pause of the process, the late tasks end together. They halve the prefetch once, which is no shortage. */
+    private static final long MIN_REDUCTION_INTERVAL_MILLIS = 150;
+
     private static final int SHORTAGE_ROUND_COUNT = MAX_PREFETCH_ROUND_COUNT / 4;
 
     /** So many timely tasks add one round to the prefetch. */
@@ -56,7 +58,7 @@ public final class WorkerBacklog implements TaskRunner {
                 timelyTaskCount = 0;
                 prefetchRoundCount = Math.min(MAX_PREFETCH_ROUND_COUNT, prefetchRoundCount + 1);
             }
-        } else if (startMillis >= reducedMillis) {
+        } else if (endMillis >= reducedMillis + MIN_REDUCTION_INTERVAL_MILLIS) {
             reducedMillis = endMillis;
             timelyTaskCount = 0;
             prefetchRoundCount /= 2;

@@ -90,7 +90,7 @@ class SlowValidatorTest {
 
     /** At some of these times, validator 2 stops with an open request for the next blocks. */
     @ParameterizedTest
-    @ValueSource(ints = {10_730, 12_920, 15_000, 17_300, 20_000})
+    @ValueSource(ints = {4500, 10_730, 12_920, 15_000, 17_300, 20_000})
     void pauseDoesNotDependOnTheTimeOfTheStop(int lagMillis) {
         long height = stopValidatorAfterALag(lagMillis);
 

@@ -14,6 +14,9 @@ final class PeerReports {
     /** A shorter drain time may be jitter. The estimate is then only a lower bound. */
     private static final long MIN_SIGNIFICANT_DRAIN_MILLIS = 12;
 
+    /** No cluster runs on less. A lower estimate comes from a changed route or a suspended host, and would forward single envelopes. */
+    private static final long MIN_BYTES_PER_SECOND = 250_000;
+
     private final int faultBound;
     private final long configuredBytesPerSecond;
     private final @Nullable ForwardingAllowance[] reports;
@@ -55,7 +58,7 @@ final class PeerReports {
         if (reportCount >= 2 * faultBound) {
             // If the uplink serves the peers in turn, the last third waits as much longer as the middle third does.
             double secondsPerByte = 2.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]);
-            estimatedBytesPerSecond = (long) (1 / secondsPerByte);
+            estimatedBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, (long) (1 / secondsPerByte));
             drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - lowRank];
         }
         maxAllowanceBytesPerSecond = reportCount == 0 ? 0 : sortValues(ForwardingAllowance::bytesPerSecond)[highRank];

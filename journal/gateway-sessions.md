@@ -74,3 +74,18 @@ documented exit for a database error at the start only in a process's first step
 **Later: hostile links.** With them on half of the gateway keys, 7 of 383 seeds stalled. The five that were read stalled in the replay at ordinal 0, and the one that was traced had the
 same cause: pruned receipts, two stopped validators of seven, and two that ignored the gateway. Skipping receipts after f + 1 answers would end the stall, but would turn a
 slow archive into a week of refused keys. So a gateway key now gets hostile links or pruned receipts, and liars within the budget cover both together.
+
+## The pause of an upgrade
+
+The limit is 10 s. These are two runs of the upgrade check up to the activation, on four cores, with its JVM options: no AOT cache, and only the first compiler.
+
+| Seconds | Beside two other clusters | Beside one |
+|---|---|---|
+| Until the activation is noticed | 0.5 | 0.3 |
+| Release 0.3.0 stops; it waits 3 s for payments that can no longer become final | 3.5 | 3.4 |
+| The new process starts, converts the journal and opens its session | 10.5, of which 1.2 for the session | 2.8 |
+| **SQLite, by a restart** | **14.6** | **6.6** |
+| PostgreSQL, by a standby | 1.6 | 1.7 |
+
+So no timer of the new release causes the long pauses: they are a process start without CPU time. The changelog now says that SIGKILL saves the 3 s; the check still uses SIGTERM.
+A restart remains as slow as the machine. Only a new instance that waits beside the old one, as on PostgreSQL, would remove that, and on SQLite it would need the old one's port and file lock.

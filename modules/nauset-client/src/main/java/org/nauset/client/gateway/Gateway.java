@@ -156,8 +156,8 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Checks the recipients and seals the payload, unless the instruction is public or unsealed. It signs nothing. It waits for
-     * the next block at the context's first call and before it refuses a recipient, and for a round trip after a member has
-     * published a key. In a callback it throws UNAVAILABLE instead.
+     * a round trip at the context's first call and after a member has published a key, and for the next block before it
+     * refuses a recipient. In a callback it throws UNAVAILABLE instead.
      *
      * @throws ClientException MALFORMED if a recipient is no member, a party has no encryption key or the payload is too large;
      *     UNAVAILABLE if the cluster does not answer in several seconds

@@ -1,5 +1,8 @@
 package org.nauset.client.sealing;
 
+import java.util.Set;
+import java.util.HashSet;
+import org.nauset.protocol.genesis.Committee;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The verified key directory of one ClientContext. A sender must learn of a retired key before it seals for it, although f
- * validators lie. So a quorum confirms the directory before the first sealing. After that, each receipt's checkpoint shows whether
+ * validators lie. So a quorum is asked before the first sealing. After that, each receipt's checkpoint shows whether
  * it is current, and only a process that has stopped sealing asks a random validator every few seconds.
  *
  * <p>Thread-safe; no method blocks. A future fails with a ClientException, and its dependents must not block.
@@ -33,10 +36,11 @@ import org.slf4j.LoggerFactory;
 public final class KeyDirectoryClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyDirectoryClient.class);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(8);
+    private static final int MAX_FAILURE_COUNT = 4;
     private static final long POLL_INTERVAL_MILLIS = 5000;
 
     /** The validator that has sent a checkpoint may be a few milliseconds ahead of the others, so each is asked repeatedly. */
-    private static final QuerySchedule FETCH_SCHEDULE = new QuerySchedule(500, QuerySchedule.NEVER, 100, 4);
+    private static final QuerySchedule FETCH_SCHEDULE = new QuerySchedule(500, QuerySchedule.NEVER, 100, MAX_FAILURE_COUNT);
 
     private final ClientContext context;
     private final AtomicReference<KeyDirectory> directory = new AtomicReference<>(KeyDirectory.EMPTY);
@@ -114,13 +118,29 @@ public final class KeyDirectoryClient {
     }
 
     private KeyDirectory runCurrentFetch(Credentials credentials) {
-        if (isPolling) {
-            return downloadCurrentDirectory(credentials);
+        if (!isPolling) {
+            downloadFromQuorum(credentials);
+            isPolling = true;
+            schedulePoll(credentials);
         }
-        KeyDirectory confirmed = runConfirmedFetch(credentials);
-        isPolling = true;
-        schedulePoll(credentials);
-        return confirmed;
+        return downloadCurrentDirectory(credentials);
+    }
+
+    /** Unlike a confirmation, this waits for no block, which takes a second in an idle cluster. */
+    private void downloadFromQuorum(Credentials credentials) {
+        checkOpen();
+        QueryRunner.runCall(context, credentials, FETCH_TIMEOUT, this::checkOpen, runner -> {
+            Committee committee = runner.getCommittee();
+            Set<Integer> answeringIndexes = new HashSet<>();
+            return runner.<KeyDirectory, KeyDirectory>runQuery(
+                    this::downloadDirectory,
+                    CompletionRule.combineQuorum(committee, (validatorIndex, reply) -> {
+                        answeringIndexes.add(validatorIndex);
+                        return answeringIndexes.size() < committee.getQuorumSize() ? null : reply;
+                    }),
+                    QuerySchedule.createBroadcast(QuerySchedule.NEVER, MAX_FAILURE_COUNT),
+                    () -> "no quorum of validators has supplied the encryption keys");
+        });
     }
 
     private KeyDirectory runConfirmedFetch(Credentials credentials) {

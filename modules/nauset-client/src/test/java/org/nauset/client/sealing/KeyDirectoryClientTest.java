@@ -117,7 +117,7 @@ class KeyDirectoryClientTest extends SealingFixture {
                 .toList();
 
         assertThat(fetches).extracting(fetch -> fetch.join().getVersion()).containsOnly(2);
-        // One fetch, which a slow machine may hedge over all validators, and polls.
+        // One request per validator, and on a slow machine some polls.
         assertThat(requestCount.get()).isBetween(1, 20);
     }
 

@@ -1,11 +1,10 @@
 package org.nauset.client.sealing;
 
-import java.util.Set;
-import java.util.HashSet;
-import org.nauset.protocol.genesis.Committee;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +20,7 @@ import org.nauset.client.internal.query.QueryRunner;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.slf4j.Logger;
@@ -40,7 +40,8 @@ public final class KeyDirectoryClient {
     private static final long POLL_INTERVAL_MILLIS = 5000;
 
     /** The validator that has sent a checkpoint may be a few milliseconds ahead of the others, so each is asked repeatedly. */
-    private static final QuerySchedule FETCH_SCHEDULE = new QuerySchedule(500, QuerySchedule.NEVER, 100, MAX_FAILURE_COUNT);
+    private static final QuerySchedule FETCH_SCHEDULE =
+            new QuerySchedule(500, QuerySchedule.NEVER, 100, MAX_FAILURE_COUNT);
 
     private final ClientContext context;
     private final AtomicReference<KeyDirectory> directory = new AtomicReference<>(KeyDirectory.EMPTY);

@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.acknowledgement.AcknowledgementHandler;
 import org.nauset.consensus.block.BatchLimit;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.BlockBuilder;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
@@ -32,6 +33,7 @@ import org.nauset.consensus.fork.ForkHandler;
 import org.nauset.consensus.forwarding.ForwardingHandler;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.maintenance.MaintenanceCheck;
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertCertificate;
@@ -73,9 +75,8 @@ import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
-import org.nauset.consensus.sync.HeldUnits;
+import org.nauset.consensus.sync.GraphUnits;
 import org.nauset.consensus.sync.HistoryReports;
-import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.consensus.sync.Synchronizer;
@@ -122,7 +123,8 @@ public final class ConsensusCore implements EpochCore {
     private final Orderer orderer;
     private final EnvelopeVerification verification;
     private final AcknowledgementHandler acknowledgements;
-    private final BlockChain chain;
+    private final CertifiedChain chain;
+    private final BlockBuilder builder;
     private final SigningState signing;
     private final RecoveryProtocol recovery;
     private final LoadEstimator load;
@@ -177,7 +179,8 @@ public final class ConsensusCore implements EpochCore {
                 context.outbox(),
                 ports,
                 acknowledgements::acknowledgeUnit);
-        chain = new BlockChain(context, state, graph, verification, shareOffenders, new ChainListener());
+        chain = new CertifiedChain(context, state, new ChainListener());
+        builder = new BlockBuilder(context, chain, graph, verification, shareOffenders, this::releaseUnit);
         signing = new SigningState(ports.store());
         recovery = new RecoveryProtocol(context, signing, graph);
         load = new LoadEstimator(committee, settings, context.getNowMillis());
@@ -207,10 +210,10 @@ public final class ConsensusCore implements EpochCore {
                 chain,
                 peerHeights,
                 historyReports,
-                new HeldUnits(committee, graph, pendingUnits, verification::isAttested),
-                workers);
+                new GraphUnits(committee, graph, pendingUnits, verification::isAttested),
+                workers::isShortOfCpu);
         syncServer = new SyncServer(validatorCount, ports);
-        statusExchange = new StatusExchange(context, graph, pendingUnits, deliveries, chain, creator, forks);
+        statusExchange = new StatusExchange(context, graph, pendingUnits, deliveries, chain, builder, creator, forks);
     }
 
     /** See {@link RecoveryProtocol#inheritPermission}. */
@@ -272,7 +275,7 @@ public final class ConsensusCore implements EpochCore {
             case RelaySubscription subscription -> fetchServer.handleSubscription(peer, subscription);
             case Ping ping -> statusExchange.handlePing(peer, ping);
             case Pong pong -> deliveries.handlePong(peer, pong);
-            case CheckpointShare share -> chain.handleShare(peer, share);
+            case CheckpointShare share -> builder.handleShare(peer, share);
             case Attestation attestation ->
                 verification.handleAttestation(peer, attestation, peerHeights.getClusterHeight());
             case Acknowledgement acknowledgement -> acknowledgements.handleAcknowledgement(peer, acknowledgement);
@@ -310,7 +313,7 @@ public final class ConsensusCore implements EpochCore {
             ports.store().setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
         }
         ports.store().runMaintenance(context.getNowMillis());
-        chain.certifyBlocks();
+        builder.certifyBlocks();
         long deadlineMillis = Math.min(synchronizer.runStep(), forks.runStep());
         if (context.getNowMillis() >= pendingRetryMillis) {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
@@ -334,7 +337,7 @@ public final class ConsensusCore implements EpochCore {
         if (synchronizer.shouldDecide()) {
             decideBatches();
         }
-        if (chain.executeBatch()) {
+        if (builder.executeBatch()) {
             deadlineMillis = context.getNowMillis();
         }
         verification.startTasks();
@@ -359,7 +362,7 @@ public final class ConsensusCore implements EpochCore {
     }
 
     @Override
-    public BlockChain getChain() {
+    public CertifiedChain getChain() {
         return chain;
     }
 
@@ -414,10 +417,10 @@ public final class ConsensusCore implements EpochCore {
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
     private boolean canCreateUnit() {
         // While deciding pauses for checkpoints, the quorum round is about the height that it would have reached.
-        long reachedHeight = chain.isAwaitingCheckpoints() ? graph.getQuorumRound() : chain.getDecidedHeight();
+        long reachedHeight = builder.isAwaitingCheckpoints() ? graph.getQuorumRound() : chain.getDecidedHeight();
         return !ports.store().isFull()
                 && !verification.isBacklogged()
-                && !chain.isBacklogged()
+                && !builder.isBacklogged()
                 && graph.getQuorumRound() < graph.getCeiling()
                 && reachedHeight
                         <= chain.getCertifiedHeight()
@@ -429,18 +432,18 @@ public final class ConsensusCore implements EpochCore {
     private boolean isFaulty(int validatorIndex) {
         return forks.isMuted(validatorIndex)
                 || verification.isForger(validatorIndex)
-                || chain.isRecordForger(validatorIndex);
+                || builder.isRecordForger(validatorIndex);
     }
 
     private void decideBatches() {
         beacon.prefetchValues(chain.getDecidedHeight());
-        while (chain.canAddBatch()) {
+        while (builder.canAddBatch()) {
             List<BatchUnit> batch = orderer.pollBatch();
             if (batch == null) {
                 return;
             }
             beacon.pruneDecided(chain.getDecidedHeight());
-            chain.addBatch(batch);
+            builder.addBatch(batch);
         }
     }
 
@@ -449,6 +452,14 @@ public final class ConsensusCore implements EpochCore {
         forwarding.handleOwnUnit(unit.unit());
         admission.admitOwnUnit(unit, strongParentDigests, location);
         maintenance.handleOwnUnit();
+    }
+
+    private void releaseUnit(UnitReference reference) {
+        verification.releaseUnit(reference);
+        AdmittedUnit unit = graph.findUnit(reference);
+        if (unit != null) {
+            graph.releaseUnit(unit);
+        }
     }
 
     private void requestPendingRetry() {
@@ -560,16 +571,7 @@ public final class ConsensusCore implements EpochCore {
         }
     }
 
-    private final class ChainListener implements BlockChain.Listener {
-        @Override
-        public void handleExecutedUnit(UnitReference reference) {
-            verification.releaseUnit(reference);
-            AdmittedUnit unit = graph.findUnit(reference);
-            if (unit != null) {
-                graph.releaseUnit(unit);
-            }
-        }
-
+    private final class ChainListener implements CertifiedChain.Listener {
         @Override
         public void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes) {
             ports.blockListener().handleCertifiedBlock(block);

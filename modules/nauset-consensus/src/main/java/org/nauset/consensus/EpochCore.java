@@ -1,7 +1,7 @@
 package org.nauset.consensus;
 
 import java.util.List;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.CoreStatus;
@@ -26,7 +26,7 @@ public interface EpochCore {
     /** Sends the deferred messages, and returns the envelopes without an outcome to the queue. No input may follow. */
     void stop();
 
-    BlockChain getChain();
+    CertifiedChain getChain();
 
     SigningState getSigningState();
 

@@ -1,18 +1,17 @@
 package org.nauset.consensus;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
 import org.nauset.consensus.crypto.ClusterContext;
-import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ledger.Ledger;
+import org.nauset.consensus.maintenance.MaintenanceCheck;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.RecoveryReply;
@@ -28,13 +27,9 @@ import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
-import org.nauset.consensus.sync.HeldUnits;
 import org.nauset.consensus.sync.HistoryReports;
-import org.nauset.consensus.sync.MaintenanceCheck;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.Synchronizer;
-import org.nauset.consensus.sync.WorkerBacklog;
-import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
@@ -50,7 +45,7 @@ public final class FollowerCore implements EpochCore {
     private final CoreContext context;
     private final ReplicatedState state;
     private final UnitGraph graph;
-    private final BlockChain chain;
+    private final CertifiedChain chain;
     private final SigningState signing;
     private final PeerHeights peerHeights;
     private final HistoryReports historyReports;
@@ -70,19 +65,15 @@ public final class FollowerCore implements EpochCore {
             CorePorts ports,
             Ledger ledger,
             boolean isRetired,
-            @Nullable BlockChain earlierChain) {
+            @Nullable CertifiedChain earlierChain) {
         this.isRetired = isRetired;
         hasEarlierChain = earlierChain != null;
         context = new CoreContext(cluster, settings, null, ports, new PeerOutbox(ports.network(), ports.clock()));
         Committee committee = cluster.getCommittee();
         state = new ReplicatedState(cluster.getEpoch(), ledger);
-        // The DAG stays empty.
+        // It stays empty. Recovery and the maintenance check read the ordered rounds and the floor from it.
         graph = new UnitGraph(committee, state.getHistory(), ports.store(), 0);
-        EnvelopeVerification verification = new EnvelopeVerification(
-                committee, settings, graph, ledger.getRegistry(), context.outbox(), ports, _ -> {});
-        chain = earlierChain != null
-                ? earlierChain
-                : new BlockChain(context, state, graph, verification, new BitSet(), new ChainListener());
+        chain = earlierChain != null ? earlierChain : new CertifiedChain(context, state, new ChainListener());
         signing = new SigningState(ports.store());
         // The peers of an epoch answer only its members.
         recovery = context.getOwnIndex() >= 0
@@ -93,13 +84,7 @@ public final class FollowerCore implements EpochCore {
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
         maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
-        synchronizer = new Synchronizer(
-                context,
-                chain,
-                peerHeights,
-                historyReports,
-                new HeldUnits(committee, graph, new PendingUnits(committee, 0), verification::isAttested),
-                new WorkerBacklog(ports.tasks(), ports.clock()));
+        synchronizer = new Synchronizer(context, chain, peerHeights, historyReports);
     }
 
     @Override
@@ -149,7 +134,7 @@ public final class FollowerCore implements EpochCore {
     }
 
     @Override
-    public BlockChain getChain() {
+    public CertifiedChain getChain() {
         return chain;
     }
 
@@ -194,10 +179,7 @@ public final class FollowerCore implements EpochCore {
                 zeros);
     }
 
-    private final class ChainListener implements BlockChain.Listener {
-        @Override
-        public void handleExecutedUnit(UnitReference unit) {}
-
+    private final class ChainListener implements CertifiedChain.Listener {
         @Override
         public void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes) {
             context.ports().blockListener().handleCertifiedBlock(block);

@@ -3,7 +3,8 @@ package org.nauset.consensus;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.BlockBuilder;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.creation.UnitCreator;
 import org.nauset.consensus.dag.PendingUnits;
@@ -34,7 +35,8 @@ final class StatusExchange {
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final DeliveryTracker deliveries;
-    private final BlockChain chain;
+    private final CertifiedChain chain;
+    private final BlockBuilder builder;
     private final UnitCreator creator;
     private final ForkHandler forks;
     private final BitSet newConnections = new BitSet();
@@ -46,7 +48,8 @@ final class StatusExchange {
             UnitGraph graph,
             PendingUnits pendingUnits,
             DeliveryTracker deliveries,
-            BlockChain chain,
+            CertifiedChain chain,
+            BlockBuilder builder,
             UnitCreator creator,
             ForkHandler forks) {
         this.context = context;
@@ -54,6 +57,7 @@ final class StatusExchange {
         this.pendingUnits = pendingUnits;
         this.deliveries = deliveries;
         this.chain = chain;
+        this.builder = builder;
         this.creator = creator;
         this.forks = forks;
         repeatedMillis = new long[context.getValidatorCount()];
@@ -79,7 +83,7 @@ final class StatusExchange {
             repeatedMillis[peer] = context.getNowMillis();
             forks.repeatMessages(peer, status.knownForkers(), settledMillis);
             creator.repeatNewestUnit(peer, status.recipientRound(), settledMillis);
-            chain.repeatShares(peer, status.certifiedHeight(), newConnections.get(peer));
+            builder.repeatShares(peer, status.certifiedHeight(), newConnections.get(peer));
             newConnections.clear(peer);
         } else if (isLossPossible(peer, status)) {
             deliveries.pingPeer(peer);

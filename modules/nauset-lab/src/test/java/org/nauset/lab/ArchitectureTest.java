@@ -143,6 +143,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void catchUpNeedsNoDag() {
+        noClasses()
+                .that()
+                .haveNameMatching(".*consensus\\.(sync\\.(?!GraphUnits).*|block\\.CertifiedChain.*)")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("..consensus.dag..", "..consensus.verification..")
+                .check(CLASSES);
+    }
+
+    @Test
     void orderingRuleAndLedgerKnowNothingOfPeersOrStorage() {
         noClasses()
                 .that()

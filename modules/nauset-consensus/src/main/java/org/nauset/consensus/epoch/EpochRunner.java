@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ConsensusCore;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.block.EpochEnd;
 import org.nauset.consensus.block.ReplicatedState;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -28,6 +28,7 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.resharing.ChangeDriver;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.control.ChangeState;
@@ -310,7 +311,7 @@ public final class EpochRunner {
                         prepared -> replaceSession(prepared, null)));
     }
 
-    private void retireWithoutLastBlock(BlockChain chain) {
+    private void retireWithoutLastBlock(CertifiedChain chain) {
         int epoch = getNewestEpoch();
         LOGGER.info(
                 "this validator has been removed, and no peer supplies the block after certifiedHeight={}; it retires without the remaining blocks",
@@ -415,7 +416,7 @@ public final class EpochRunner {
         return new EpochSession.PreparedEpoch(cluster, keys);
     }
 
-    private void replaceSession(EpochSession.PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
+    private void replaceSession(EpochSession.PreparedEpoch prepared, @Nullable CertifiedChain earlierChain) {
         EpochSession previous = getSession();
         context.envelopes()
                 .changeCommittee(previous.getCommittee(), prepared.cluster().getCommittee());
@@ -437,7 +438,7 @@ public final class EpochRunner {
         return Objects.requireNonNull(ended.core.getChain().findEnd()).proof() != null;
     }
 
-    private void startSession(EpochSession.PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
+    private void startSession(EpochSession.PreparedEpoch prepared, @Nullable CertifiedChain earlierChain) {
         if (earlierChain == null) {
             ports.store().selectEpoch(prepared.cluster().getCommittee());
             context.ledger().enterEpoch(prepared.cluster());

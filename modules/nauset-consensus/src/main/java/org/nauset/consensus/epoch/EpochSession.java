@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.ConsensusCore;
 import org.nauset.consensus.EpochCore;
 import org.nauset.consensus.FollowerCore;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.MessageVerifier;
@@ -55,7 +55,7 @@ final class EpochSession implements TaskRunner {
      *
      * @param earlierChain null, except for a retired validator whose store stays in the earlier epoch of that chain
      */
-    EpochSession(RunnerContext context, PreparedEpoch prepared, @Nullable BlockChain earlierChain) {
+    EpochSession(RunnerContext context, PreparedEpoch prepared, @Nullable CertifiedChain earlierChain) {
         this.context = context;
         ClusterContext cluster = prepared.cluster();
         epoch = cluster.getEpoch();
@@ -156,7 +156,7 @@ final class EpochSession implements TaskRunner {
     long runStep() {
         context.ports().store().limitRetention(retentionLimit.computeHeight(getCertifiedChange()));
         long deadlineMillis = Math.min(core.runStep(), otherSources.runStep());
-        BlockChain chain = core.getChain();
+        CertifiedChain chain = core.getChain();
         ChangeState change = getCertifiedChange();
         if (!change.equals(syncedChange)) {
             syncedChange = change;

@@ -3,7 +3,7 @@ package org.nauset.consensus.epoch;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerStatus;
@@ -62,7 +62,7 @@ final class FollowerService {
     /** Returns when to call it again. */
     long runStep(EpochSession session) {
         long nowMillis = ports.clock().getMonotonicMillis();
-        BlockChain chain = session.core.getChain();
+        CertifiedChain chain = session.core.getChain();
         if (nowMillis >= nextStatusMillis) {
             nextStatusMillis = nowMillis + STATUS_INTERVAL_MILLIS;
             directory.getMemberIndexes().forEach(memberIndex -> sendStatus(memberIndex, session));
@@ -87,7 +87,7 @@ final class FollowerService {
                 || (session.isVoting() && !session.isStopped() && session.findPeerIndex(memberIndex) >= 0)) {
             return;
         }
-        BlockChain chain = session.core.getChain();
+        CertifiedChain chain = session.core.getChain();
         BitSet knownForkers = new BitSet();
         knownForkers.set(0, session.getCommittee().getValidatorCount());
         PeerStatus status = new PeerStatus(

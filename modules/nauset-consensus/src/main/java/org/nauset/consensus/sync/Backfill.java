@@ -3,14 +3,14 @@ package org.nauset.consensus.sync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.port.BackfillStatus;
 import org.nauset.consensus.port.HistoryGaps;
 import org.nauset.consensus.port.ValidatorStore;
-import org.nauset.consensus.sync.SyncSources.Outcome;
+import org.nauset.consensus.sync.PeerPool.Outcome;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
 import org.slf4j.Logger;
@@ -47,10 +47,10 @@ final class Backfill {
     }
 
     private final CoreContext context;
-    private final BlockChain chain;
+    private final CertifiedChain chain;
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
-    private final SyncSources sources;
+    private final PeerPool sources;
     private final BlockDownloads downloads;
     private final ValidatorStore store;
     private final List<Supplier> suppliers;
@@ -65,10 +65,10 @@ final class Backfill {
 
     Backfill(
             CoreContext context,
-            BlockChain chain,
+            CertifiedChain chain,
             PeerHeights peerHeights,
             HistoryReports reports,
-            SyncSources sources,
+            PeerPool sources,
             BlockDownloads downloads) {
         this.context = context;
         this.chain = chain;
@@ -109,7 +109,7 @@ final class Backfill {
             neededHeights = neededHeights.subtract(download.getHeights());
         }
         int downloadCount = running.size();
-        for (SyncSources.Candidate candidate : sources.listCandidates()) {
+        for (PeerPool.Candidate candidate : sources.listCandidates()) {
             if (downloadCount >= maxDownloadCount) {
                 return;
             }

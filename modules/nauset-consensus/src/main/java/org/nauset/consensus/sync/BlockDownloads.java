@@ -7,7 +7,7 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.TaskRunner;
-import org.nauset.consensus.sync.SyncSources.Outcome;
+import org.nauset.consensus.sync.PeerPool.Outcome;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.MalformedException;
 import org.slf4j.Logger;
@@ -26,11 +26,11 @@ final class BlockDownloads {
     private record VerifiedReply(boolean isValid, List<CertifiedBlock> blocks, long totalBytes) {}
 
     private final CoreContext context;
-    private final SyncSources sources;
+    private final PeerPool sources;
     private final Listener listener;
     private long recentBlockBytes = PeerMessage.SYNC_REPLY_BYTES / 4;
 
-    BlockDownloads(CoreContext context, SyncSources sources, Listener listener) {
+    BlockDownloads(CoreContext context, PeerPool sources, Listener listener) {
         this.context = context;
         this.sources = sources;
         this.listener = listener;

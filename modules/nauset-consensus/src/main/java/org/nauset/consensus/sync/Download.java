@@ -1,6 +1,6 @@
 package org.nauset.consensus.sync;
 
-/** A series of requests to one peer, each sent after the reply to the previous one. Only {@link SyncSources} changes it. */
+/** A series of requests to one peer, each sent after the reply to the previous one. Only {@link PeerPool} changes it. */
 abstract class Download {
     enum State {
         AWAITING_REPLY,

@@ -13,7 +13,7 @@ import org.nauset.consensus.message.StoredHeights;
 
 /** Exchanges the stored heights with the peers. */
 public final class HistoryReports {
-    static final long REPORT_INTERVAL_MILLIS = 1000;
+    public static final long REPORT_INTERVAL_MILLIS = 1000;
 
     private final CoreContext context;
     private final Map<Integer, LongRanges> reportsByPeer = new HashMap<>();
@@ -40,20 +40,19 @@ public final class HistoryReports {
         }
     }
 
-    @Nullable
-    LongRanges findReport(int peer) {
+    public @Nullable LongRanges findReport(int peer) {
         return reportsByPeer.get(peer);
     }
 
     /** The peer's report, and the retained heights above it that its status implies. */
-    LongRanges estimateHeights(int peer, PeerStatus status) {
+    public LongRanges estimateHeights(int peer, PeerStatus status) {
         LongRanges report = reportsByPeer.getOrDefault(peer, LongRanges.EMPTY);
         return report.unite(
                 LongRanges.of(Math.max(report.getLast() + 1, status.firstRetainedHeight()), status.certifiedHeight()));
     }
 
     /** The heights that are in at least minCount of the claims. */
-    static LongRanges findCommonHeights(Collection<LongRanges> claims, int minCount) {
+    public static LongRanges findCommonHeights(Collection<LongRanges> claims, int minCount) {
         List<LongRanges.Range> ranges =
                 claims.stream().flatMap(claim -> claim.listRanges().stream()).toList();
         long[] firstHeights =

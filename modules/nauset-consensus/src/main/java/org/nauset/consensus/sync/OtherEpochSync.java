@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerMessage;
@@ -24,10 +24,10 @@ public final class OtherEpochSync {
     private static final long HEDGE_MILLIS = 600;
 
     private final CoreContext context;
-    private final BlockChain chain;
+    private final CertifiedChain chain;
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
-    private final SyncSources sources;
+    private final PeerPool sources;
     private final BlockDownloads blockDownloads;
     private final SnapshotDownloads snapshotDownloads;
     private final Backfill backfill;
@@ -35,12 +35,12 @@ public final class OtherEpochSync {
     private final NavigableMap<Long, CertifiedBlock> waitingBlocks = new TreeMap<>();
     private long nextPollMillis = Long.MIN_VALUE;
 
-    public OtherEpochSync(CoreContext context, BlockChain chain) {
+    public OtherEpochSync(CoreContext context, CertifiedChain chain) {
         this.context = context;
         this.chain = chain;
         peerHeights = new PeerHeights(context);
         reports = new HistoryReports(context);
-        sources = new SyncSources(context, peerHeights);
+        sources = new PeerPool(context, peerHeights);
         blockDownloads = new BlockDownloads(context, sources, this::handleBlocks);
         snapshotRotation = new SnapshotRotation(context);
         snapshotDownloads = new SnapshotDownloads(context, sources, chain);
@@ -116,7 +116,7 @@ public final class OtherEpochSync {
         if (peerHeights.getConfirmedHeight() < startHeight) {
             return;
         }
-        SyncSources.Candidate source = snapshotRotation.selectSource(sources.listCandidates().stream()
+        PeerPool.Candidate source = snapshotRotation.selectSource(sources.listCandidates().stream()
                 .filter(candidate -> candidate.status().snapshotHeight() >= startHeight
                         && !snapshotRotation.isTried(candidate.peer()))
                 .toList());
@@ -129,17 +129,15 @@ public final class OtherEpochSync {
     private void requestBlocks(long lastHeight, IntPredicate isBlockSource) {
         long nextHeight = chain.getCertifiedHeight() + 1;
         List<BlockDownload> running = sources.listDownloads(BlockDownload.class);
-        if (running.size() >= Synchronizer.MAX_DOWNLOADS
+        if (running.size() >= BlockSynchronizer.MAX_DOWNLOADS
                 || running.stream()
                         .anyMatch(download -> download.coversHeight(nextHeight)
                                 && sources.computeWaitMillis(download, /* mayBeSlow= */ false) < HEDGE_MILLIS)) {
             return;
         }
-        for (SyncSources.Candidate candidate : sources.listCandidates()) {
+        for (PeerPool.Candidate candidate : sources.listCandidates()) {
             long blockCount = Math.min(lastHeight, candidate.status().certifiedHeight()) - nextHeight + 1;
-            if (blockCount > 0
-                    && isBlockSource.test(candidate.peer())
-                    && candidate.status().firstRetainedHeight() <= nextHeight) {
+            if (blockCount > 0 && isBlockSource.test(candidate.peer()) && !candidate.hasRemovedBlock(nextHeight)) {
                 blockDownloads.sendRequest(new BlockDownload(
                         candidate.peer(),
                         nextHeight,
@@ -150,7 +148,7 @@ public final class OtherEpochSync {
         }
     }
 
-    private void handleBlocks(BlockDownload download, SyncSources.Outcome outcome, List<CertifiedBlock> blocks) {
+    private void handleBlocks(BlockDownload download, PeerPool.Outcome outcome, List<CertifiedBlock> blocks) {
         if (download.isBackfill) {
             backfill.recordOutcome(download, outcome);
             blocks.forEach(backfill::storeBlock);

@@ -102,8 +102,7 @@ public final class PeerHeights {
         return highestHeight;
     }
 
-    @Nullable
-    PeerStatus findStatus(int peer) {
+    public @Nullable PeerStatus findStatus(int peer) {
         Claim claim = claims.get(peer);
         return claim == null ? null : claim.status();
     }

@@ -2,12 +2,12 @@ package org.nauset.consensus.sync;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.nauset.consensus.block.BlockChain;
+import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
-import org.nauset.consensus.sync.SyncSources.Outcome;
+import org.nauset.consensus.sync.PeerPool.Outcome;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -48,13 +48,13 @@ final class SnapshotDownloads {
     }
 
     private final CoreContext context;
-    private final SyncSources sources;
-    private final BlockChain chain;
+    private final PeerPool sources;
+    private final CertifiedChain chain;
     private long attemptStartMillis;
     private long attemptEndMillis = Long.MIN_VALUE;
     private long installedMillis = Long.MIN_VALUE;
 
-    SnapshotDownloads(CoreContext context, SyncSources sources, BlockChain chain) {
+    SnapshotDownloads(CoreContext context, PeerPool sources, CertifiedChain chain) {
         this.context = context;
         this.sources = sources;
         this.chain = chain;
@@ -76,7 +76,7 @@ final class SnapshotDownloads {
         } else if (nowMillis >= attemptEndMillis) {
             attemptStartMillis = nowMillis;
         }
-        long chunkMillis = sources.isOwnLinkSlow() ? SyncSources.REQUEST_TIMEOUT_MILLIS : CHUNK_MILLIS;
+        long chunkMillis = sources.isOwnLinkSlow() ? PeerPool.REQUEST_TIMEOUT_MILLIS : CHUNK_MILLIS;
         int receivedChunkCount =
                 running.stream().mapToInt(download -> download.chunkCount).max().orElse(0);
         int overdueChunkCount = Math.clamp(

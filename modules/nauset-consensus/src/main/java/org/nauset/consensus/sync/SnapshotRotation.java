@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.sync.SyncSources.Candidate;
+import org.nauset.consensus.sync.PeerPool.Candidate;
 
 /**
  * Chooses the sources of snapshots. A rotation ends after f + 1 peers, which include an honest one. Liars can keep the best

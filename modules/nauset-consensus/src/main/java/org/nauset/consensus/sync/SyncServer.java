@@ -66,7 +66,7 @@ public final class SyncServer {
                 1, ports.clock(), PEAK_RATE_FACTOR * bytesPerMillisecond, PEAK_RATE_FACTOR * bytesPerMillisecond);
         // One request may be served at the start of its timeout, and the next at the end of its own.
         snapshotLeases = new SnapshotLeases(
-                archive::readNewestSnapshot, 2 * SyncSources.computeContinuationTimeoutMillis(validatorCount));
+                archive::readNewestSnapshot, 2 * PeerPool.computeContinuationTimeoutMillis(validatorCount));
     }
 
     public void handleBlockRequest(int peer, BlockRequest request) {
@@ -115,7 +115,7 @@ public final class SyncServer {
     }
 
     private static long computeBytesPerMillisecond(int validatorCount) {
-        return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, Synchronizer.MAX_DOWNLOADS);
+        return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, BlockSynchronizer.MAX_DOWNLOADS);
     }
 
     private void startReply(int peer, Supplier<Reply> task) {

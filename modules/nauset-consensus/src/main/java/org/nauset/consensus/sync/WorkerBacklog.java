@@ -48,7 +48,7 @@ public final class WorkerBacklog implements TaskRunner {
         return prefetchRoundCount;
     }
 
-    boolean isShortOfCpu() {
+    public boolean isShortOfCpu() {
         return prefetchRoundCount <= SHORTAGE_ROUND_COUNT;
     }
 

@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.nauset.consensus.port.CoreStatus;
-import org.nauset.consensus.sync.MaintenanceCheck;
+import org.nauset.consensus.maintenance.MaintenanceCheck;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.validator.api.ServiceStatus;

@@ -1,4 +1,4 @@
-package org.nauset.consensus.sync;
+package org.nauset.consensus.maintenance;
 
 import java.util.BitSet;
 import java.util.Collections;

@@ -17,7 +17,7 @@ import org.nauset.protocol.genesis.Genesis;
  * Holds the open downloads, and rates peers as their sources. A request times out only by the time that its received bytes
  * do not explain, so a reply on a slow link is not requested again. See journal/catch-up.md.
  */
-final class SyncSources {
+final class PeerPool {
     static final long REQUEST_TIMEOUT_MILLIS = 3000;
     /** The transport closes a connection on which one frame takes longer. */
     private static final long MAX_TRANSFER_MILLIS = 60_000;
@@ -55,7 +55,11 @@ final class SyncSources {
         FAILED
     }
 
-    record Candidate(int peer, PeerStatus status) {}
+    record Candidate(int peer, PeerStatus status) {
+        boolean hasRemovedBlock(long height) {
+            return status.firstRetainedHeight() > height;
+        }
+    }
 
     private static final class Source {
         long replyMillis = INITIAL_REPLY_MILLIS;
@@ -78,7 +82,7 @@ final class SyncSources {
     private long fastestBytesPerMillisecond;
     private long rateExpiryMillis = Long.MIN_VALUE;
 
-    SyncSources(CoreContext context, PeerHeights peerHeights) {
+    PeerPool(CoreContext context, PeerHeights peerHeights) {
         this.context = context;
         this.peerHeights = peerHeights;
         sources =

@@ -1,19 +1,12 @@
 package org.nauset.consensus.block;
 
-import java.util.ArrayDeque;
-import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.EnvelopeOutcome;
-import org.nauset.consensus.port.TaskRunner;
-import org.nauset.consensus.verification.EnvelopeVerification;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -21,32 +14,20 @@ import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * Takes each height through the stages decided, executed, built and certified, in order. A certified block from a peer
- * can supply a built block's checkpoint, or take the place of all stages. No block follows the one that completes a change
+ * The certified blocks of one epoch, and the state that they lead to. It needs no DAG: a block comes from a peer, or from the
+ * {@link BlockBuilder} of a validator that votes. No block follows the one that completes a change
  * of the committee: the chain then has an {@link EpochEnd}.
  */
-public final class BlockChain {
-    /** Deciding pauses while this many batches wait for verdicts, and unit creation pauses with it. */
-    private static final int MAX_UNEXECUTED_BATCHES = 8;
-    /**
-     * Deciding pauses while the uncertified blocks hold the bytes or the entries of this many maximal rounds. A checkpoint
-     * takes about five rounds. With the default limits, they are 160 MiB of units and 2 million entries of about 350 bytes.
-     */
-    private static final int MAX_UNCERTIFIED_ROUNDS = 16;
+public final class CertifiedChain {
 
     /** Reacts to progress, on the consensus thread. */
     public interface Listener {
-        /** No block needs the unit's payload or verdicts any longer. */
-        void handleExecutedUnit(UnitReference unit);
-
         /** @param ownOutcomes the outcomes of own units, if the block was built here */
         void handleCertifiedBlock(CertifiedBlock block, Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes);
 
@@ -54,58 +35,23 @@ public final class BlockChain {
     }
 
     private final Committee committee;
-    private final boolean isVoting;
-    private final int snapshotInterval;
-    private final long maxUncertifiedBytes;
-    private final long maxUncertifiedEntryCount;
     private final ReplicatedState state;
-    private final UnitGraph graph;
     private final CorePorts ports;
     private final Listener listener;
-    private final RecordExecutor records;
-    private final BatchExecutor executor;
-    private final CheckpointExchange checkpoints;
-    private final Deque<BlockDraft> hashingDrafts = new ArrayDeque<>();
-    /** Executed and not yet certified. */
-    private final Deque<BlockDraft> uncertifiedDrafts = new ArrayDeque<>();
 
-    private Tip builtTip;
+    private UncertifiedBlocks uncertified = new UncertifiedBlocks() {};
     private Tip certifiedTip;
     private long certifiedMillis;
     private long durableSnapshotHeight;
     private ChangeState certifiedChange = ChangeState.INITIAL;
     private @Nullable EpochEnd end;
 
-    private record Tip(long height, Digest headerDigest, long nextPosition) {
-        Tip(BlockHeader header) {
-            this(header.height(), header.computeDigest(), header.getEndPosition());
-        }
-    }
-
-    public BlockChain(
-            CoreContext context,
-            ReplicatedState state,
-            UnitGraph graph,
-            EnvelopeVerification verification,
-            BitSet shareOffenders,
-            Listener listener) {
+    public CertifiedChain(CoreContext context, ReplicatedState state, Listener listener) {
         committee = context.cluster().getCommittee();
-        isVoting = context.isVoting();
-        ProtocolParameters parameters = committee.parameters();
-        snapshotInterval = parameters.snapshotInterval();
-        long maxUncertifiedUnitCount = (long) MAX_UNCERTIFIED_ROUNDS * context.getValidatorCount();
-        maxUncertifiedBytes = maxUncertifiedUnitCount * parameters.maxUnitBytes();
-        maxUncertifiedEntryCount = maxUncertifiedUnitCount * parameters.maxUnitInstructions();
         this.state = state;
-        this.graph = graph;
         this.listener = listener;
         ports = context.ports();
-        records = new RecordExecutor(context, state, graph);
-        executor =
-                new BatchExecutor(context.getOwnIndex(), parameters, state.getLedger(), graph, verification, records);
-        checkpoints = new CheckpointExchange(context, shareOffenders);
         certifiedTip = new Tip(0, context.cluster().getSigningContext().clusterId(), 0);
-        builtTip = certifiedTip;
         certifiedMillis = ports.clock().getMonotonicMillis();
     }
 
@@ -125,64 +71,6 @@ public final class BlockChain {
         });
     }
 
-    /** A snapshot needs the history and the ledger at one height, so deciding also waits for its block to execute. */
-    public boolean canAddBatch() {
-        return executor.getDraftCount() < (getDecidedHeight() % snapshotInterval == 0 ? 1 : MAX_UNEXECUTED_BATCHES)
-                && !isAwaitingCheckpoints();
-    }
-
-    /** True if deciding waits for checkpoints to release the entries of built blocks, or to end the epoch. */
-    public boolean isAwaitingCheckpoints() {
-        long sourceBytes = 0;
-        long entryCount = 0;
-        for (BlockDraft draft : uncertifiedDrafts) {
-            sourceBytes += draft.sourceBytes;
-            entryCount += draft.entries.size();
-        }
-        return state.isEpochComplete() || sourceBytes >= maxUncertifiedBytes || entryCount >= maxUncertifiedEntryCount;
-    }
-
-    public boolean isBacklogged() {
-        return executor.getDraftCount() >= MAX_UNEXECUTED_BATCHES;
-    }
-
-    /** Takes the batch that the orderer has just appended to the history. */
-    public void addBatch(List<BatchUnit> batch) {
-        executor.addDraft(
-                new BlockDraft(getDecidedHeight(), batch, state.getHistory().computeTimestampMillis()));
-    }
-
-    /** Executes the next batch if its verdicts are known. Returns true if it did. */
-    public boolean executeBatch() {
-        BlockDraft draft = executor.pollExecutedDraft();
-        if (draft == null) {
-            return false;
-        }
-        if (state.isEpochComplete()) {
-            executor.discardDrafts();
-        }
-        if (draft.height % snapshotInterval == 0 || state.isEpochComplete()) {
-            draft.snapshotState = state.encodeSnapshot();
-        }
-        draft.batch.forEach(unit -> listener.handleExecutedUnit(unit.reference()));
-        hashingDrafts.add(draft);
-        uncertifiedDrafts.add(draft);
-        ports.tasks().runTask(TaskRunner.Priority.CRITICAL, draft::computeDigests, digests -> {
-            draft.digests = digests;
-            buildHeaders();
-        });
-        return true;
-    }
-
-    /** Applies the built blocks whose checkpoints are complete. */
-    public void certifyBlocks() {
-        for (CheckpointExchange.OpenBlock block = checkpoints.findBlock(getCertifiedHeight() + 1);
-                block != null && block.signature != null;
-                block = checkpoints.findBlock(getCertifiedHeight() + 1)) {
-            certifyBuiltBlock(block, new Checkpoint(block.header, block.signature));
-        }
-    }
-
     /**
      * Takes a verified block at the height after the certified one.
      *
@@ -198,14 +86,11 @@ public final class BlockChain {
             Bytes snapshotState = applyToState(block);
             ports.store().appendFetchedBlock(block);
             recordCertifiedState(block, snapshotState);
-            if (isRecent && isVoting) {
-                checkpoints.sendShare(block.getHeader());
-            }
-            block.batch().forEach(unit -> listener.handleExecutedUnit(unit.reference()));
+            uncertified.handleFetchedBlock(block, isRecent);
             publishBlock(block, Map.of());
             return true;
         }
-        CheckpointExchange.OpenBlock built = checkpoints.findBlock(block.getHeight());
+        CheckpointExchange.OpenBlock built = uncertified.findBlock(block.getHeight());
         if (built == null) {
             return false;
         }
@@ -229,7 +114,7 @@ public final class BlockChain {
     /** Takes a verified checkpoint, and ignores it unless its block is the next one and is built here. */
     public void offerCheckpoint(Checkpoint checkpoint) {
         CheckpointExchange.OpenBlock built =
-                checkpoints.findBlock(checkpoint.header().height());
+                uncertified.findBlock(checkpoint.header().height());
         if (built != null && built.header.height() == getCertifiedHeight() + 1) {
             ChainConflicts.checkOwnHeader(built.header, checkpoint.header());
             certifyBuiltBlock(built, checkpoint);
@@ -238,10 +123,7 @@ public final class BlockChain {
 
     /** True if height is above the decided one or the epoch's last, or its block is built here and not yet certified. */
     public boolean canInstallSnapshot(long height) {
-        // The decided height includes the discarded batches above the epoch's last block.
-        boolean hasBuiltLastBlock = state.isEpochComplete() && hashingDrafts.isEmpty();
-        return height > (hasBuiltLastBlock ? builtTip.height() : getDecidedHeight())
-                || checkpoints.findBlock(height) != null;
+        return height > uncertified.getFinalStateHeight(getDecidedHeight()) || uncertified.findBlock(height) != null;
     }
 
     /** Jumps to a verified snapshot at a height that {@link #canInstallSnapshot} accepts. */
@@ -251,7 +133,7 @@ public final class BlockChain {
             end = Objects.requireNonNullElse(end, new EpochEnd(snapshotEpoch, snapshot, null));
             return;
         }
-        CheckpointExchange.OpenBlock built = checkpoints.findBlock(snapshot.getHeight());
+        CheckpointExchange.OpenBlock built = uncertified.findBlock(snapshot.getHeight());
         if (built != null) {
             // The state is already there. Only the checkpoints below are missing, and retention may have removed them.
             ChainConflicts.checkOwnHeader(built.header, snapshot.checkpoint().header());
@@ -259,8 +141,7 @@ public final class BlockChain {
             setCertifiedSnapshot(snapshot);
             return;
         }
-        executor.discardDrafts();
-        hashingDrafts.clear();
+        uncertified.discardDrafts();
         try {
             state.installSnapshot(snapshot.state());
         } catch (MalformedException exception) {
@@ -271,27 +152,12 @@ public final class BlockChain {
         setCertifiedSnapshot(snapshot);
     }
 
-    public void handleShare(int peer, CheckpointShare share) {
-        if (share.height() > getCertifiedHeight() && share.height() <= graph.getCeiling()) {
-            checkpoints.handleShare(peer, share);
-        }
-    }
-
-    public void repeatShares(int peer, long peerHeight, boolean isNewConnection) {
-        checkpoints.repeatShares(peer, peerHeight, isNewConnection);
-    }
-
     public @Nullable EpochEnd findEnd() {
         return end;
     }
 
     public ChangeState getCertifiedChange() {
         return certifiedChange;
-    }
-
-    /** True if a unit of creator had an invalid control record, which no honest validator includes. */
-    public boolean isRecordForger(int creator) {
-        return records.isForger(creator);
     }
 
     public long getDecidedHeight() {
@@ -317,16 +183,19 @@ public final class BlockChain {
         return certifiedMillis;
     }
 
-    private void buildHeaders() {
-        while (!hashingDrafts.isEmpty() && hashingDrafts.getFirst().digests != null) {
-            BlockDraft draft = hashingDrafts.removeFirst();
-            BlockHeader header = draft.createHeader(builtTip.headerDigest(), builtTip.nextPosition());
-            builtTip = new Tip(header);
-            checkpoints.signHeader(draft, header);
-        }
+    ReplicatedState getState() {
+        return state;
     }
 
-    private void certifyBuiltBlock(CheckpointExchange.OpenBlock built, Checkpoint checkpoint) {
+    Tip getTip() {
+        return certifiedTip;
+    }
+
+    void setUncertifiedBlocks(UncertifiedBlocks blocks) {
+        uncertified = blocks;
+    }
+
+    void certifyBuiltBlock(CheckpointExchange.OpenBlock built, Checkpoint checkpoint) {
         CertifiedBlock block = built.draft.createBlock(checkpoint);
         if (built.draft.hasGeneratedEntries) {
             ports.store().appendFetchedBlock(block);
@@ -388,11 +257,7 @@ public final class BlockChain {
         certifiedTip = new Tip(header);
         state.getLedger().setCertifiedEndPosition(header.getEndPosition());
         certifiedMillis = ports.clock().getMonotonicMillis();
-        if (builtTip.height() < header.height()) {
-            builtTip = certifiedTip;
-        }
-        uncertifiedDrafts.removeIf(draft -> draft.height <= header.height());
-        checkpoints.pruneCertified(header.height());
+        uncertified.handleCertifiedTip(certifiedTip);
         listener.handleCertifiedHeight(header.height());
     }
 }

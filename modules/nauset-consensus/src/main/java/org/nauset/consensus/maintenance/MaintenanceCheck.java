@@ -1,4 +1,4 @@
-package org.nauset.consensus.sync;
+package org.nauset.consensus.maintenance;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +15,8 @@ import org.nauset.consensus.message.SignerQuery;
 import org.nauset.consensus.message.SignerReport;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.consensus.sync.HistoryReports;
+import org.nauset.consensus.sync.PeerHeights;
 
 /** Works out which validators sign, and whether ordering and the history would survive without this one. */
 public final class MaintenanceCheck {

@@ -26,6 +26,9 @@ final class ProxyQueue {
 
     private static final int ENVELOPE_COUNT_DIVISOR = 8;
 
+    /** In fast rounds they use at most this many times max_unit_bytes per second. All proxies together carry 2.5 standard loads. */
+    private static final double MAX_UNITS_PER_SECOND = 4;
+
     /** The sender has tried another proxy by then. */
     private static final int LIFETIME_UNIT_COUNT = 8;
 
@@ -131,8 +134,8 @@ final class ProxyQueue {
      */
     void startUnit(double uplinkBytesPerSecond, double unitsPerSecond, long elapsedMillis) {
         unitIndex++;
-        spareBytesPerSecond =
-                Math.clamp(uplinkBytesPerSecond, 0, unitsPerSecond * parameters.maxUnitBytes() / BYTES_DIVISOR);
+        double maxUnitsPerSecond = Math.min(MAX_UNITS_PER_SECOND, unitsPerSecond / BYTES_DIVISOR);
+        spareBytesPerSecond = Math.clamp(uplinkBytesPerSecond, 0, maxUnitsPerSecond * parameters.maxUnitBytes());
         availableBytes = Math.min(
                 availableBytes + spareBytesPerSecond / 1000 * elapsedMillis,
                 spareBytesPerSecond / 1000 * MAX_BURST_MILLIS);

@@ -1,5 +1,6 @@
 package org.nauset.simulator;
 
+import org.nauset.simulator.inbox.SimulatedInboxReader;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -62,6 +63,7 @@ final class SeededRun {
         if (options.hasFaults()) {
             FaultSchedule.scheduleFaults(cluster, configuration.faultPeriodMicros());
         }
+        List<SimulatedInboxReader> inboxReaders = SimulatedInboxReader.startReaders(cluster);
         cluster.startValidators();
         ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
         Workload workload = cluster.createWorkload(configuration.gatewayCount());
@@ -81,8 +83,11 @@ final class SeededRun {
         context.scheduler().runFor(context.random().drawOneOf(0, 500_000));
         workload.stopArrivals();
         ChangeProgress.waitForEpoch(cluster, configuration.changeCount());
+// Reads find damage, and the recovery must show that the scrub finds it too.
+ inboxReaders.forEach(SimulatedInboxReader::stopCalls);
         new ProgressChecker(cluster, workload).waitUntilRecovered();
         services.forEach(DurableService::waitUntilAnswered);
+ inboxReaders.forEach(SimulatedInboxReader::checkWholeInbox);
         cluster.stopValidators();
     }
 

@@ -59,7 +59,7 @@ class SeededRunTest {
                         "gateway_conflict",
                         "entries_open_session",
                         "entries_sealed",
-                        "entries_undeliverable",
+                        "entries_undeliverable", "inbox_rejected_omit_block", "inbox_rejected_reorder_blocks", "inbox_rejected_repeat_block", "inbox_rejected_omit_entry", "inbox_rejected_reorder_entries", "inbox_rejected_shorten_head", "inbox_tails_revealed", "inbox_pruned_answers", "inbox_heads_of_removed_members",
                         "freed_sequences",
                         "outcome_wrong_session",
                         "gateway_restarts",

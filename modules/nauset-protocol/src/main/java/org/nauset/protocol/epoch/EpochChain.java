@@ -1,5 +1,7 @@
 package org.nauset.protocol.epoch;
 
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.genesis.Committee;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,20 @@ public final class EpochChain {
             member = epochs.get(number).committee().findMember(memberIndex);
         }
         return member;
+    }
+
+    /** The last header of the member's last epoch, or null unless a known epoch has removed the member. */
+    public @Nullable BlockHeader findRemovalHeader(int memberIndex) {
+        Committee newest = getNewest().committee();
+        if (memberIndex >= newest.nextMemberIndex() || newest.findMember(memberIndex) != null) {
+            return null;
+        }
+        for (int number = proofs.size() - 1; number >= 0; number--) {
+            if (epochs.get(number).committee().findMember(memberIndex) != null) {
+                return proofs.get(number).checkpoint().header();
+            }
+        }
+        return null;
     }
 
     /** Element i starts epoch i + 1. */

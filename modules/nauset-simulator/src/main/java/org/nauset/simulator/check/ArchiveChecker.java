@@ -1,5 +1,7 @@
 package org.nauset.simulator.check;
 
+import org.nauset.protocol.block.InboxHead;
+import org.nauset.protocol.block.InboxSlice;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +90,7 @@ public final class ArchiveChecker {
             }
             ledger.checkReportedBlock(validatorIndex, block);
             LedgerChecker.checkBlockContent(block);
+ checkInboxIndex(validatorIndex, holder.blocks(), block);
             if (!block.entries().isEmpty()) {
                 checkIndexes(
                         validatorIndex, holder.blocks(), height, block.entries().getFirst());
@@ -99,6 +102,15 @@ public final class ArchiveChecker {
 
     private LongRanges selectServedHeights(Holder holder) {
         return recoverableHeights.intersect(LongRanges.from(holder.blocks().getFirstRetainedHeight()));
+    }
+
+    private static void checkInboxIndex(int validatorIndex, BlockArchive archive, CertifiedBlock block) {
+        for (InboxHead head : block.inboxes().getHeads()) {
+            InboxSlice expected = block.findInboxSlice(head.memberIndex(), head.endOrdinal() - 1);
+            if (expected != null && !expected.equals(archive.readInboxSlice(head.memberIndex(), head.endOrdinal() - 1))) {
+                throw new InvariantViolation("archive_indexes", "validator=" + validatorIndex + " lacks the entries of " + head + " at height=" + block.getHeight());
+            }
+        }
     }
 
     private static void checkIndexes(int validatorIndex, BlockArchive archive, long height, Entry entry) {

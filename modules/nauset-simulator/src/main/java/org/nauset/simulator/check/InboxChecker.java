@@ -1,5 +1,7 @@
 package org.nauset.simulator.check;
 
+import org.nauset.protocol.block.BlockHeader;
+import java.util.Collections;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -35,11 +37,15 @@ public final class InboxChecker {
 
     private record SignedPublication(long sequence, Bytes payload) {}
 
+    /** One entry of an inbox, in the block of header. */
+    public record Delivery(BlockHeader header, Digest leafDigest) {}
+
     private final SimulationContext context;
     private final ChangeChecker changes;
     private final Set<SignedPublication> signedPublications = new HashSet<>();
     private final ListMultimap<Integer, PublishedKey> keysByMember = ArrayListMultimap.create();
     private final Map<Integer, Long> endOrdinalsByMember = new HashMap<>();
+    private final Map<Integer, List<Delivery>> deliveriesByMember = new HashMap<>();
     private Digest directoryDigest = Digest.ZERO;
 
     InboxChecker(SimulationContext context, ChangeChecker changes) {
@@ -49,6 +55,11 @@ public final class InboxChecker {
 
     public int getDirectoryVersion() {
         return keysByMember.size();
+    }
+
+    /** The member's inbox by ordinal, which grows with each checked block. Call it before the first one. */
+    public List<Delivery> recordDeliveries(int memberIndex) {
+        return Collections.unmodifiableList(deliveriesByMember.computeIfAbsent(memberIndex, _ -> new ArrayList<>()));
     }
 
     public int getKeyCount(int memberIndex) {
@@ -118,6 +129,10 @@ public final class InboxChecker {
         List<Digest> heads = new ArrayList<>();
         for (int memberIndex : changes.getCommittee().listMemberIndexes()) {
             List<Digest> leafDigests = leafDigestsByMember.get(memberIndex);
+            List<Delivery> deliveries = deliveriesByMember.get(memberIndex);
+            if (deliveries != null) {
+                leafDigests.forEach(leafDigest -> deliveries.add(new Delivery(block.getHeader(), leafDigest)));
+            }
             heads.add(Digest.compute(
                     Domain.INBOX,
                     new ByteWriter()

@@ -1,5 +1,7 @@
 package org.nauset.simulator.cluster;
 
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.epoch.EpochChain;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -70,6 +72,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     private long monotonicOffsetMillis;
 
     private @Nullable Components components;
+    private @Nullable CertifiedBlock newestBlock;
     private final ProcessDecorator decorator;
     private @Nullable EpochStatus epochStatus;
     private boolean isStepScheduled;
@@ -191,7 +194,8 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 validator.getWitness(),
                 validator.isHonest() ? new CheckedEnvelopeQueue(nonces, index) : nonces,
                 block -> {
-                    monitor.handleCertifiedBlock(block);
+                    newestBlock = block;
+ monitor.handleCertifiedBlock(block);
                     nonces.handleCertifiedBlock(block);
                 },
                 this::handleEpochStart);
@@ -227,7 +231,16 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
         return decorator.findTreatment();
     }
 
-    ClientRegistry getRegistry() {
+    /** What the client API serves heads from: as in a validator, the archive supplies it until the first block after the start. */
+    public @Nullable CertifiedBlock readNewestBlock() {
+        return newestBlock != null ? newestBlock : getArchive().readBlock(Objects.requireNonNull(findStatus()).certifiedHeight());
+    }
+
+    public EpochChain getEpochChain() {
+        return getComponents().runner().getEpochChain();
+    }
+
+    public ClientRegistry getRegistry() {
         return getComponents().runner().getClientRegistry();
     }
 

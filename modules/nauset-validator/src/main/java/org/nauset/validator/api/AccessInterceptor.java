@@ -67,6 +67,9 @@ final class AccessInterceptor implements ServerInterceptor {
                     "SubmitApprovals",
                     new AccessRule(EnumSet.of(CallerRole.MEMBER), false, true, ResourceKind.QUERIES)));
 
+    /** What the readers of a removed member need to finish its inbox. The first two check the cause of a revocation themselves. */
+    private static final Set<String> INBOX_METHODS = Set.of("ReadInbox", "GetInboxHead", "GetDirectory", "GetEpochs");
+
     private final CallerAuthenticator authenticator;
     private final ApiContext context;
     private final ConnectionTable connections;
@@ -154,7 +157,8 @@ final class AccessInterceptor implements ServerInterceptor {
                     ErrorCode.FORBIDDEN,
                     "role=" + role + " for method=" + method.getFullMethodName() + "; expected " + rule.roles());
         }
-        boolean allowsRevoked = role == CallerRole.GATEWAY && rule.allowsRevokedGateway();
+        boolean allowsRevoked = (role == CallerRole.GATEWAY && rule.allowsRevokedGateway())
+ || (INBOX_METHODS.contains(method.getBareMethodName()) && context.isReaderOfRemovedMember(session));
         if (role != CallerRole.MEMBER && !allowsRevoked && context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
         }

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.protocol.api.CallerRole;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.BlockArchive;
@@ -45,5 +46,15 @@ public record ApiContext(
     boolean isRevoked(CallSession session) {
         return clients.getClient(session.getClientId()).isRevoked()
                 || getCommittee().findMember(session.caller().memberIndex()) == null;
+    }
+
+    /** Such a reader may finish its member's inbox, or the last payments to that member would stay unknown to it. */
+    boolean isReaderOfRemovedMember(CallSession session) {
+        return session.caller().role() == CallerRole.READER
+                && epochs.getEpochChain().findRemovalHeader(session.caller().memberIndex()) != null;
+    }
+
+    InboxLookup createInboxLookup(CallSession session) {
+        return InboxLookup.create(archive, epochs.getEpochChain(), session.caller().memberIndex());
     }
 }

@@ -49,28 +49,6 @@ final class ArchiveMiss {
                 : createAbandonedError(later.getHeader().firstPosition());
     }
 
-    /** Returns null unless the first retained block proves that retention has deleted the ordinal of the member's inbox. */
-    static @Nullable ApiError findPrunedOrdinalError(BlockArchive archive, int memberIndex, long ordinal) {
-        CertifiedBlock first =
-                archive.getFirstRetainedPosition() == 0 ? null : archive.readBlock(archive.getFirstRetainedHeight());
-        return first == null || ordinal >= first.inboxes().getFirstOrdinal(memberIndex)
-                ? null
-                : createPrunedOrdinalError(first, memberIndex, "retention has deleted the inbox's entries");
-    }
-
-    /** For a final ordinal of the member's inbox that no readable block holds, and that retention has not deleted. */
-    static ApiError createOrdinalError(BlockArchive archive, int memberIndex, long ordinal) {
-        CertifiedBlock later = findBlockAfterGap(
-                archive,
-                ordinal,
-                block -> block.inboxes().getFirstOrdinal(memberIndex),
-                block -> block.inboxes().getEndOrdinal(memberIndex));
-        return later == null
-                ? createMissingError(archive, "ordinal=" + ordinal + " of the inbox")
-                : createPrunedOrdinalError(
-                        later, memberIndex, "no peer supplies the inbox's entries that this validator lacks");
-    }
-
     /** For a query that needs one of the missing blocks from firstHeight up to later. */
     static ApiError createGapError(BlockArchive archive, long firstHeight, BlockHeader later, String description) {
         if (later.firstPosition() <= archive.getFirstRetainedPosition()) {
@@ -143,7 +121,7 @@ final class ArchiveMiss {
     }
 
     /** The stored block after the abandoned heights that hold number, which is a position or an inbox's ordinal; or null. */
-    private static @Nullable CertifiedBlock findBlockAfterGap(
+    static @Nullable CertifiedBlock findBlockAfterGap(
             BlockArchive archive,
             long number,
             ToLongFunction<CertifiedBlock> firstNumber,
@@ -165,16 +143,6 @@ final class ArchiveMiss {
             }
         }
         return null;
-    }
-
-    private static ApiError createPrunedOrdinalError(CertifiedBlock nextStored, int memberIndex, String cause) {
-        long firstOrdinal = nextStored.inboxes().getFirstOrdinal(memberIndex);
-        return ApiError.newBuilder()
-                .setCode(ErrorCode.PRUNED)
-                .setMessage(cause + " below firstRetainedOrdinal=" + firstOrdinal)
-                .setFirstRetainedPosition(nextStored.getHeader().firstPosition())
-                .setFirstRetainedOrdinal(firstOrdinal)
-                .build();
     }
 
     private static ApiError createAbandonedError(long nextPosition) {

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.protocol.block.BlockHeader;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,31 @@ final class ArchiveQueries {
             throw new RefusalException(ErrorCode.NOT_FOUND, "clientId=" + clientId + " is not registered");
         }
         return client;
+    }
+
+    /** Refuses a revoked reader, unless only the removal of its member has revoked it. */
+    static void checkInboxAccess(ApiContext context, CallSession session) throws RefusalException {
+        if (!context.isRevoked(session)) {
+            return;
+        }
+        BlockHeader removal = context.createInboxLookup(session).removalHeader();
+        if (removal == null) {
+            throw new RefusalException(session.createRevokedError());
+        }
+        Digest readerId = session.getClientId();
+        ClientState reader = context.clients().getClient(readerId);
+        // A revocation is its client's last entry. One that still awaits its checkpoint follows every block that is served.
+        if (!reader.isRevoked() || context.clients().getMinCertifiedEntryCount(readerId) < reader.nextOrdinal()) {
+            return;
+        }
+        long position = context.archive().findPositionByOrdinal(readerId, reader.nextOrdinal() - 1);
+        if (position == BlockArchive.NOT_FOUND
+                && context.archive().findMissingHeight(removal.height() + 1) <= context.getStatus().core().certifiedHeight()) {
+            throw new RefusalException(ArchiveMiss.createMissingError(context.archive(), "the reader's revocation"));
+        }
+        if (position < removal.getEndPosition()) {
+            throw new RefusalException(session.createRevokedError());
+        }
     }
 
     static GatewayRegistration readRegistration(ApiContext context, Caller caller, Digest clientId)

@@ -29,7 +29,9 @@ final class EntryStream extends ReaderStream<EntryChunk> {
     @Override
     boolean sendNextBlock() throws RefusalException {
         CertifiedBlock block = responses.isReady() ? findNextBlock() : null;
-        checkRevocation();
+        if (context.isRevoked(responses.getSession())) {
+            throw new RefusalException(responses.getSession().createRevokedError());
+        }
         if (block == null) {
             return false;
         }

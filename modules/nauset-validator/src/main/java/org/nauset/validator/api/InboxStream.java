@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.protocol.grpc.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -33,7 +34,7 @@ final class InboxStream extends ReaderStream<InboxChunk> {
     @Override
     boolean sendNextBlock() throws RefusalException {
         InboxSlice slice = responses.isReady() ? findNextSlice() : null;
-        checkRevocation();
+        ArchiveQueries.checkInboxAccess(context, responses.getSession());
         if (slice == null) {
             return false;
         }
@@ -53,21 +54,22 @@ final class InboxStream extends ReaderStream<InboxChunk> {
 
     /** Returns the slice that holds nextOrdinal, or null to wait for the next block or a retry. */
     private @Nullable InboxSlice findNextSlice() throws RefusalException {
-        int memberIndex = getMemberIndex();
         CertifiedBlock newest = feed.readNewestBlock();
         if (newest == null) {
             return null;
         }
-        if (nextOrdinal >= newest.inboxes().getEndOrdinal(memberIndex)) {
+        InboxLookup inbox = context.createInboxLookup(responses.getSession());
+        if (inbox.isBeyondEnd(newest, nextOrdinal)) {
+            if (inbox.isFinal(newest)) {
+                throw new RefusalException(ErrorCode.REVOKED, "memberIndex=" + getMemberIndex() + " is removed, and its inbox has no entry from ordinal=" + nextOrdinal + " on");
+            }
             nextPosition = newest.getHeader().getEndPosition();
             return null;
         }
-        InboxSlice slice = newest.findInboxSlice(memberIndex, nextOrdinal);
-        slice = slice != null ? slice : context.archive().readInboxSlice(memberIndex, nextOrdinal);
+        InboxSlice slice = inbox.findSlice(newest, nextOrdinal);
         if (slice == null) {
-            RefusalException.throwIfPresent(
-                    ArchiveMiss.findPrunedOrdinalError(context.archive(), memberIndex, nextOrdinal));
-            handleMiss(() -> ArchiveMiss.createOrdinalError(context.archive(), memberIndex, nextOrdinal));
+            RefusalException.throwIfPresent(inbox.findPrunedError(nextOrdinal));
+            handleMiss(() -> inbox.createMissError(nextOrdinal));
         }
         return slice;
     }

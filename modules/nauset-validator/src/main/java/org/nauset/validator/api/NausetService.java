@@ -205,13 +205,18 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getInboxHead(GetInboxHeadRequest request, StreamObserver<InboxStatus> observer) {
-        int memberIndex = CallSession.getCurrent().caller().memberIndex();
-        runQuery(selectNewestBlockExecutor(), observer, () -> {
+        CallSession session = CallSession.getCurrent();
+        InboxLookup inbox = context.createInboxLookup(session);
+        boolean isRemoved = inbox.removalHeader() != null;
+        runQuery(isRemoved ? executors.getArchiveExecutor() : selectNewestBlockExecutor(), observer, () -> {
+            if (isRemoved) {
+                ArchiveQueries.checkInboxAccess(context, session);
+            }
             CertifiedBlock block = feed.readNewestBlock();
-            InboxProof proof = block == null ? null : block.createInboxProof(memberIndex);
+            InboxProof proof = block == null ? null : inbox.findHead(block);
             if (proof == null) {
-                throw new RefusalException(ServiceStatus.createUnavailableError(
-                        "this validator has no block with the inbox of memberIndex=" + memberIndex + " yet"));
+                RefusalException.throwIfPresent(isRemoved ? inbox.findPrunedError(Long.MAX_VALUE) : null);
+                throw new RefusalException(ArchiveMiss.createMissingError(context.archive(), "a head of the inbox of memberIndex=" + inbox.memberIndex()));
             }
             return InboxMessages.encodeStatus(proof, request.getKnownHeight());
         });

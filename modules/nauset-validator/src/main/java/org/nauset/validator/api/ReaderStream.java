@@ -51,15 +51,9 @@ abstract class ReaderStream<T> {
     /** The stream needs no entry below this position. Thread-safe. */
     abstract long getNextPosition();
 
-    /** Sends as much of one block as flow control allows. Returns false to wait for a block, the transport or a retry. */
+    /** Sends as much of one block as flow control allows. Returns false to wait for a block, the transport or a retry. It checks the reader's revocation after reading the block, so that the check covers every block up to that one. */
     abstract boolean sendNextBlock() throws RefusalException;
 
-    /** Call it after reading a block and before sending it, so that the check covers every block up to that one. */
-    final void checkRevocation() throws RefusalException {
-        if (context.isRevoked(responses.getSession())) {
-            throw new RefusalException(responses.getSession().createRevokedError());
-        }
-    }
 
     /** Schedules a retry of a lookup that has missed, or ends the call with error if the misses have lasted too long. */
     final void handleMiss(Supplier<ApiError> error) throws RefusalException {

@@ -51,7 +51,7 @@ record RunConfiguration(
                 validatorCount,
                 changeCount,
                 changeCount > 0 ? random.drawOneOf(0, 1, 3) : 0,
-                random.nextInt(1, 6),
+                random.nextInt(2, 7),
                 parameters,
                 roundIntervalMillis,
                 roundCount * (roundIntervalMillis + 20) * EventScheduler.MICROS_PER_MILLI,

@@ -1,6 +1,5 @@
 package org.nauset.simulator;
 
-import org.nauset.simulator.inbox.SimulatedInboxReader;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -20,6 +19,7 @@ import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.simulator.engine.SimulationContext;
 import org.nauset.simulator.fault.ChangeSchedule;
 import org.nauset.simulator.fault.FaultSchedule;
+import org.nauset.simulator.inbox.SimulatedInboxReader;
 import org.nauset.simulator.network.DelayModel;
 import org.nauset.simulator.workload.Workload;
 
@@ -83,11 +83,11 @@ final class SeededRun {
         context.scheduler().runFor(context.random().drawOneOf(0, 500_000));
         workload.stopArrivals();
         ChangeProgress.waitForEpoch(cluster, configuration.changeCount());
-// Reads find damage, and the recovery must show that the scrub finds it too.
- inboxReaders.forEach(SimulatedInboxReader::stopCalls);
+        // Reads find damage, and the recovery must show that the scrub finds it too.
+        inboxReaders.forEach(SimulatedInboxReader::stopCalls);
         new ProgressChecker(cluster, workload).waitUntilRecovered();
         services.forEach(DurableService::waitUntilAnswered);
- inboxReaders.forEach(SimulatedInboxReader::checkWholeInbox);
+        inboxReaders.forEach(SimulatedInboxReader::checkWholeInbox);
         cluster.stopValidators();
     }
 

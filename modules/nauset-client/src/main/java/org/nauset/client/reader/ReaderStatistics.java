@@ -11,6 +11,7 @@ package org.nauset.client.reader;
  * @param connectionCount the connected validators that have answered
  * @param raceCount how often a late source made the reader open further streams
  * @param failureCount how often a validator was unreachable, refused a call or sent invalid data
+ * @param receivedBytes the size of all chunks and status replies, without the framing of HTTP/2 and TLS
  */
 public record ReaderStatistics(
         long certifiedPosition,
@@ -20,4 +21,5 @@ public record ReaderStatistics(
         int streamCount,
         int connectionCount,
         long raceCount,
-        long failureCount) {}
+        long failureCount,
+        long receivedBytes) {}

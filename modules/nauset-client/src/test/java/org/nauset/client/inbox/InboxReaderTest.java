@@ -242,6 +242,27 @@ class InboxReaderTest {
         }
     }
 
+    /** The standard load gives a member 37 of a block's entries. */
+    @Test
+    void downloadsLittleMoreThanItsOwnEntries() {
+        Bytes payment = Bytes.wrap(new byte[300]);
+        for (int blockIndex = 0; blockIndex < 17; blockIndex++) {
+            orderBlock(IntStream.range(0, 4 * 37)
+                    .mapToObj(index -> index % 4 == 0
+                            ? sealer.sealPayload(keys, List.of(0), payment)
+                            : addressPayment(index, index % 4))
+                    .toArray(SealedPayload[]::new));
+        }
+
+        try (InboxReader reader = openPinned(0, 0)) {
+            long ownBytes = readEntries(reader, 17 * 37).stream()
+                    .mapToLong(entry -> entry.entry().getEncodedBytes())
+                    .sum();
+            FakeCluster.waitUntil(() -> reader.getStatistics().receivedBytes() > ownBytes);
+            assertThat(reader.getStatistics().receivedBytes()).isLessThan(ownBytes * 105 / 100);
+        }
+    }
+
     @Test
     void skipsNoBlockWhileTheKeyDirectoryIsUnavailable() {
         cluster.getValidators()

@@ -94,7 +94,7 @@ final class ScriptedStreams {
 
             @Override
             public ReaderStatistics getStatistics() {
-                return new ReaderStatistics(endCursor, 0, 0, 0, 1, 1, 0, 0);
+                return new ReaderStatistics(endCursor, 0, 0, 0, 1, 1, 0, 0, 0);
             }
 
             @Override

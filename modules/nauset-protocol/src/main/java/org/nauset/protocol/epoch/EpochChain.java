@@ -1,13 +1,13 @@
 package org.nauset.protocol.epoch;
 
-import org.nauset.protocol.block.BlockHeader;
-import org.nauset.protocol.genesis.Committee;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.KeyDecoder;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 

@@ -1,7 +1,5 @@
 package org.nauset.simulator.check;
 
-import org.nauset.protocol.block.InboxHead;
-import org.nauset.protocol.block.InboxSlice;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +7,8 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxHead;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.storage.StoreSettings;
 
@@ -90,7 +90,7 @@ public final class ArchiveChecker {
             }
             ledger.checkReportedBlock(validatorIndex, block);
             LedgerChecker.checkBlockContent(block);
- checkInboxIndex(validatorIndex, holder.blocks(), block);
+            checkInboxIndex(validatorIndex, holder.blocks(), block);
             if (!block.entries().isEmpty()) {
                 checkIndexes(
                         validatorIndex, holder.blocks(), height, block.entries().getFirst());
@@ -107,8 +107,12 @@ public final class ArchiveChecker {
     private static void checkInboxIndex(int validatorIndex, BlockArchive archive, CertifiedBlock block) {
         for (InboxHead head : block.inboxes().getHeads()) {
             InboxSlice expected = block.findInboxSlice(head.memberIndex(), head.endOrdinal() - 1);
-            if (expected != null && !expected.equals(archive.readInboxSlice(head.memberIndex(), head.endOrdinal() - 1))) {
-                throw new InvariantViolation("archive_indexes", "validator=" + validatorIndex + " lacks the entries of " + head + " at height=" + block.getHeight());
+            if (expected != null
+                    && !expected.equals(archive.readInboxSlice(head.memberIndex(), head.endOrdinal() - 1))) {
+                throw new InvariantViolation(
+                        "archive_indexes",
+                        "validator=" + validatorIndex + " lacks the entries of " + head + " at height="
+                                + block.getHeight());
             }
         }
     }

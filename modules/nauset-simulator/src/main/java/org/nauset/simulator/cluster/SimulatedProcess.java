@@ -1,7 +1,5 @@
 package org.nauset.simulator.cluster;
 
-import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.epoch.EpochChain;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -30,11 +28,13 @@ import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.api.ApiErrors;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.ChangeStatus;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -195,7 +195,7 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 validator.isHonest() ? new CheckedEnvelopeQueue(nonces, index) : nonces,
                 block -> {
                     newestBlock = block;
- monitor.handleCertifiedBlock(block);
+                    monitor.handleCertifiedBlock(block);
                     nonces.handleCertifiedBlock(block);
                 },
                 this::handleEpochStart);
@@ -233,7 +233,9 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
 
     /** What the client API serves heads from: as in a validator, the archive supplies it until the first block after the start. */
     public @Nullable CertifiedBlock readNewestBlock() {
-        return newestBlock != null ? newestBlock : getArchive().readBlock(Objects.requireNonNull(findStatus()).certifiedHeight());
+        return newestBlock != null
+                ? newestBlock
+                : getArchive().readBlock(Objects.requireNonNull(findStatus()).certifiedHeight());
     }
 
     public EpochChain getEpochChain() {

@@ -1,15 +1,16 @@
 package org.nauset.simulator.inbox;
 
 import java.util.ArrayList;
-import org.nauset.protocol.encoding.ByteWriter;
 import java.util.Collections;
-import org.nauset.protocol.encoding.Digest;
+import java.util.List;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.InboxHead;
 import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.block.InboxSlice;
-import java.util.List;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.simulator.engine.SeededRandom;
+
 /** What a validator makes of the true slices of one ReadInbox call. Every checkpoint stays a real one. */
 enum InboxLie {
     NONE,
@@ -50,18 +51,29 @@ enum InboxLie {
 
     InboxProof alterHead(InboxProof proof) {
         InboxHead head = proof.head();
-        return this == SHORTEN_HEAD && head.endOrdinal() > 0 ? replaceHead(proof, head.endOrdinal() - 1, head.entriesDigest()) : proof;
+        return this == SHORTEN_HEAD && head.endOrdinal() > 0
+                ? replaceHead(proof, head.endOrdinal() - 1, head.entriesDigest())
+                : proof;
     }
 
     private static InboxSlice shortenSlice(InboxSlice slice) {
         List<Entry> entries = slice.entries().subList(0, slice.entries().size() - 1);
         ByteWriter leafDigests = new ByteWriter();
         entries.forEach(entry -> leafDigests.writeDigest(entry.computeLeaf().computeDigest()));
-        return new InboxSlice(replaceHead(slice.proof(), slice.getEndOrdinal() - 1, InboxHead.computeEntriesDigest(leafDigests.toBytes())), entries);
+        return new InboxSlice(
+                replaceHead(
+                        slice.proof(),
+                        slice.getEndOrdinal() - 1,
+                        InboxHead.computeEntriesDigest(leafDigests.toBytes())),
+                entries);
     }
 
     private static InboxProof replaceHead(InboxProof proof, long endOrdinal, Digest entriesDigest) {
         return new InboxProof(
-                proof.checkpoint(), new InboxHead(proof.head().memberIndex(), endOrdinal, entriesDigest), proof.headIndex(), proof.headCount(), proof.merklePath());
+                proof.checkpoint(),
+                new InboxHead(proof.head().memberIndex(), endOrdinal, entriesDigest),
+                proof.headIndex(),
+                proof.headCount(),
+                proof.merklePath());
     }
 }

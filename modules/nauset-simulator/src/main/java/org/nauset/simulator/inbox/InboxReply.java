@@ -1,18 +1,19 @@
 package org.nauset.simulator.inbox;
 
-import org.nauset.protocol.grpc.ApiError;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.validator.api.InboxLookup;
 import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.envelope.KeyPublication;
-import java.util.List;
-import org.nauset.consensus.collection.LongRanges;
-import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.grpc.ApiError;
 import org.nauset.simulator.cluster.SimulatedProcess;
 import org.nauset.simulator.cluster.SimulatedValidator;
+import org.nauset.validator.api.InboxLookup;
+
 /**
  * What one validator's real store and {@link InboxLookup} answer to GetInboxHead, ReadInbox and GetDirectory.
  *
@@ -27,7 +28,8 @@ record InboxReply(
         @Nullable List<KeyPublication> directory,
         LongRanges storedHeights) {
     /** Returns null if the validator is down, paused or without a block, or stops during the request. */
-    static @Nullable InboxReply request(SimulatedValidator validator, int memberIndex, long fromOrdinal, int maxSliceCount) {
+    static @Nullable InboxReply request(
+            SimulatedValidator validator, int memberIndex, long fromOrdinal, int maxSliceCount) {
         SimulatedProcess process = validator.findProcess();
         if (process == null || validator.isPaused() || process.findStatus() == null) {
             return null;
@@ -37,7 +39,8 @@ record InboxReply(
         return process.equals(validator.findProcess()) ? reply.get() : null;
     }
 
-    private static @Nullable InboxReply read(SimulatedProcess process, int memberIndex, long fromOrdinal, int maxSliceCount) {
+    private static @Nullable InboxReply read(
+            SimulatedProcess process, int memberIndex, long fromOrdinal, int maxSliceCount) {
         CertifiedBlock newest = process.readNewestBlock();
         if (newest == null) {
             return null;
@@ -45,7 +48,8 @@ record InboxReply(
         InboxLookup inbox = InboxLookup.create(process.getArchive(), process.getEpochChain(), memberIndex);
         List<InboxSlice> slices = new ArrayList<>();
         ApiError error = null;
-        for (long ordinal = fromOrdinal; error == null && slices.size() < maxSliceCount && !inbox.isBeyondEnd(newest, ordinal); ) {
+        for (long ordinal = fromOrdinal;
+                error == null && slices.size() < maxSliceCount && !inbox.isBeyondEnd(newest, ordinal); ) {
             InboxSlice slice = inbox.findSlice(newest, ordinal);
             if (slice == null) {
                 error = inbox.findPrunedError(ordinal);

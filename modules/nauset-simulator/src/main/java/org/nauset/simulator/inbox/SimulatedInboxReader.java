@@ -1,25 +1,26 @@
 package org.nauset.simulator.inbox;
 
-import org.nauset.protocol.grpc.ApiError;
-import org.nauset.protocol.block.BlockHeader;
-import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.api.InboxAssembler;
-import org.nauset.protocol.grpc.InboxChunk;
-import org.nauset.protocol.api.InboxMessages;
-import org.nauset.protocol.block.InboxProof;
-import org.nauset.protocol.block.InboxSlice;
-import org.nauset.simulator.engine.InvariantViolation;
-import org.nauset.protocol.envelope.KeyPublication;
 import java.util.List;
 import java.util.Locale;
+import org.nauset.protocol.api.InboxAssembler;
+import org.nauset.protocol.api.InboxMessages;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxProof;
+import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.simulator.engine.SeededRandom;
+import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.InboxChunk;
+import org.nauset.protocol.sealing.KeyDirectory;
+import org.nauset.simulator.check.InboxChecker.Delivery;
 import org.nauset.simulator.cluster.SimulatedCluster;
 import org.nauset.simulator.cluster.SimulatedValidator;
+import org.nauset.simulator.engine.InvariantViolation;
+import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.simulator.engine.SimulationContext;
-import org.nauset.simulator.check.InboxChecker.Delivery;
-import org.nauset.protocol.sealing.KeyDirectory;
+
 /**
  * Reads one member's inbox from random validators with the client's verification, and compares all that it accepts with the
  * reference. Any validator may lie to it, because completeness does not depend on the fault bound.
@@ -110,16 +111,22 @@ public final class SimulatedInboxReader {
         try {
             acceptSlices(reply.slices().isEmpty() ? List.of() : lie.alterSlices(reply.slices(), random));
             if (reply.head() != null) {
-                acceptHead(InboxMessages.decodeProof(InboxMessages.encodeProof(lie.alterHead(reply.head())), memberIndex));
+                acceptHead(
+                        InboxMessages.decodeProof(InboxMessages.encodeProof(lie.alterHead(reply.head())), memberIndex));
             }
         } catch (MalformedException exception) {
-            checkCondition(lie != InboxLie.NONE, "true_inbox_reply", "validator=" + validator.getIndex() + ": " + exception);
+            checkCondition(
+                    lie != InboxLie.NONE, "true_inbox_reply", "validator=" + validator.getIndex() + ": " + exception);
             context.coverage().incrementCount("inbox_rejected_" + lie.name().toLowerCase(Locale.ROOT));
         }
         if (lie == InboxLie.NONE && reply.error() != null) {
             checkError(validator, reply, reply.error(), isRecovered);
         } else if (reply.error() == null && reply.slices().isEmpty() && nextOrdinal < deliveries.size()) {
-            checkCondition(deliveries.get((int) nextOrdinal).header().height() > reply.newest().getHeight(), "progress_inbox", "validator=" + validator.getIndex() + " sends neither an entry nor an error");
+            checkCondition(
+                    deliveries.get((int) nextOrdinal).header().height()
+                            > reply.newest().getHeight(),
+                    "progress_inbox",
+                    "validator=" + validator.getIndex() + " sends neither an entry nor an error");
         }
     }
 
@@ -140,10 +147,16 @@ public final class SimulatedInboxReader {
 
     /** As in the client, only the start of a stream can lie inside a block. */
     private void acceptSlice(InboxSlice slice) {
-        int firstIndex = Math.clamp(nextOrdinal - slice.getFirstOrdinal(), 0, slice.entries().size() - 1);
+        int firstIndex = Math.clamp(
+                nextOrdinal - slice.getFirstOrdinal(), 0, slice.entries().size() - 1);
         for (Entry entry : slice.entries().subList(firstIndex, slice.entries().size())) {
-            Delivery actual = new Delivery(slice.getHeader(), entry.computeLeaf().computeDigest());
-            checkCondition(nextOrdinal < deliveries.size() && deliveries.get((int) nextOrdinal).equals(actual), "complete_inbox", "accepted " + entry);
+            Delivery actual =
+                    new Delivery(slice.getHeader(), entry.computeLeaf().computeDigest());
+            checkCondition(
+                    nextOrdinal < deliveries.size()
+                            && deliveries.get((int) nextOrdinal).equals(actual),
+                    "complete_inbox",
+                    "accepted " + entry);
             nextOrdinal++;
         }
         context.coverage().addCount("inbox_entries_read", slice.entries().size() - firstIndex);
@@ -170,14 +183,17 @@ public final class SimulatedInboxReader {
     }
 
     private void checkError(SimulatedValidator validator, InboxReply reply, ApiError error, boolean isRecovered) {
-        String subject = "validator=" + validator.getIndex() + " answers " + error.getCode() + ": " + error.getMessage();
+        String subject =
+                "validator=" + validator.getIndex() + " answers " + error.getCode() + ": " + error.getMessage();
         boolean isPruned = error.getCode() == ErrorCode.PRUNED;
         if (nextOrdinal >= deliveries.size()) {
             checkCondition(cluster.getLedger().getChanges().isRemoved(memberIndex), "true_inbox_reply", subject);
             return;
         }
-        boolean isStored = reply.storedHeights().contains(deliveries.get((int) nextOrdinal).header().height());
-        checkCondition(!(isStored && (isPruned || isRecovered)), isPruned ? "true_inbox_reply" : "progress_inbox", subject);
+        boolean isStored = reply.storedHeights()
+                .contains(deliveries.get((int) nextOrdinal).header().height());
+        checkCondition(
+                !(isStored && (isPruned || isRecovered)), isPruned ? "true_inbox_reply" : "progress_inbox", subject);
         if (isPruned) {
             long firstRetainedOrdinal = deliveries.stream()
                     .filter(delivery -> delivery.header().firstPosition() < error.getFirstRetainedPosition())
@@ -196,7 +212,10 @@ public final class SimulatedInboxReader {
         List<KeyPublication> publications = reply.directory();
         checkCondition(
                 publications != null
-                        && KeyDirectory.EMPTY.withPublications(publications).getDigest().equals(reply.newest().getHeader().directoryDigest())
+                        && KeyDirectory.EMPTY
+                                .withPublications(publications)
+                                .getDigest()
+                                .equals(reply.newest().getHeader().directoryDigest())
                         && reply.slices().stream()
                                 .flatMap(slice -> slice.entries().stream())
                                 .allMatch(entry -> entry.attributes().getDirectoryVersion() <= publications.size()),
@@ -206,7 +225,8 @@ public final class SimulatedInboxReader {
 
     private void checkCondition(boolean condition, String invariant, String subject) {
         if (!condition) {
-            throw new InvariantViolation(invariant, "memberIndex=" + memberIndex + ", nextOrdinal=" + nextOrdinal + ": " + subject);
+            throw new InvariantViolation(
+                    invariant, "memberIndex=" + memberIndex + ", nextOrdinal=" + nextOrdinal + ": " + subject);
         }
     }
 }

@@ -111,7 +111,8 @@ public final class Workload {
 
     private WorkloadClient addGateway(SigningKey key, ClientIdentity identity) {
         // The second client has it in every run, because only that traffic names recipients.
- boolean hasSessionTraffic = gateways.size() == 1 || (!gateways.isEmpty() && context.random().drawBoolean(0.3));
+        boolean hasSessionTraffic =
+                gateways.size() == 1 || (!gateways.isEmpty() && context.random().drawBoolean(0.3));
         gateways.add(new WorkloadClient(
                 context,
                 keys,

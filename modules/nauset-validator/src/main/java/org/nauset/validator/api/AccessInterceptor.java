@@ -158,7 +158,7 @@ final class AccessInterceptor implements ServerInterceptor {
                     "role=" + role + " for method=" + method.getFullMethodName() + "; expected " + rule.roles());
         }
         boolean allowsRevoked = (role == CallerRole.GATEWAY && rule.allowsRevokedGateway())
- || (INBOX_METHODS.contains(method.getBareMethodName()) && context.isReaderOfRemovedMember(session));
+                || (INBOX_METHODS.contains(method.getBareMethodName()) && context.isReaderOfRemovedMember(session));
         if (role != CallerRole.MEMBER && !allowsRevoked && context.isRevoked(session)) {
             throw new RefusalException(session.createRevokedError());
         }

@@ -1,9 +1,9 @@
 package org.nauset.validator.api;
 
-import org.nauset.protocol.api.CallerRole;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
@@ -55,6 +55,7 @@ public record ApiContext(
     }
 
     InboxLookup createInboxLookup(CallSession session) {
-        return InboxLookup.create(archive, epochs.getEpochChain(), session.caller().memberIndex());
+        return InboxLookup.create(
+                archive, epochs.getEpochChain(), session.caller().memberIndex());
     }
 }

@@ -1,12 +1,12 @@
 package org.nauset.validator.api;
 
-import org.nauset.protocol.block.BlockHeader;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
@@ -54,13 +54,15 @@ final class ArchiveQueries {
         }
         Digest readerId = session.getClientId();
         ClientState reader = context.clients().getClient(readerId);
-        // A revocation is its client's last entry. One that still awaits its checkpoint follows every block that is served.
+        // A revocation is its client's last entry. One that still awaits its checkpoint follows every block that is
+        // served.
         if (!reader.isRevoked() || context.clients().getMinCertifiedEntryCount(readerId) < reader.nextOrdinal()) {
             return;
         }
         long position = context.archive().findPositionByOrdinal(readerId, reader.nextOrdinal() - 1);
         if (position == BlockArchive.NOT_FOUND
-                && context.archive().findMissingHeight(removal.height() + 1) <= context.getStatus().core().certifiedHeight()) {
+                && context.archive().findMissingHeight(removal.height() + 1)
+                        <= context.getStatus().core().certifiedHeight()) {
             throw new RefusalException(ArchiveMiss.createMissingError(context.archive(), "the reader's revocation"));
         }
         if (position < removal.getEndPosition()) {

@@ -47,7 +47,9 @@ final class CallerAuthenticator {
         checkEnrolment(session);
         if (audience.equals(findAudience(context.getNewestEpoch()))) {
             connection.addVerifiedToken(token, session.account());
-        } else if (caller.role() == CallerRole.READER && context.isRevoked(session) && !context.isReaderOfRemovedMember(session)) {
+        } else if (caller.role() == CallerRole.READER
+                && context.isRevoked(session)
+                && !context.isReaderOfRemovedMember(session)) {
             // It gets no proofs, so it could never make a current token.
             throw new RefusalException(session.createRevokedError());
         } else if (!allowsReplacedKey) {

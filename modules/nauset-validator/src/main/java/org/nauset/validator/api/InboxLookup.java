@@ -1,20 +1,22 @@
 package org.nauset.validator.api;
 
-import org.nauset.protocol.grpc.ApiError;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.epoch.EpochChain;
-import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.block.InboxSlice;
-import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.grpc.ApiError;
+import org.nauset.protocol.grpc.ErrorCode;
+
 /**
  * What a validator can serve of one member's inbox. Its methods may block on the disk.
  *
  * @param removalHeader the last header that has the inbox, or null unless the member is removed
  */
-public record InboxLookup(BlockArchive archive, int memberIndex, @Nullable BlockHeader removalHeader) {
+public record InboxLookup(
+        BlockArchive archive, int memberIndex, @Nullable BlockHeader removalHeader) {
     public static InboxLookup create(BlockArchive archive, EpochChain epochs, int memberIndex) {
         return new InboxLookup(archive, memberIndex, epochs.findRemovalHeader(memberIndex));
     }
@@ -54,7 +56,8 @@ public record InboxLookup(BlockArchive archive, int memberIndex, @Nullable Block
                     .setMessage("retention has deleted the whole inbox of the removed memberIndex=" + memberIndex)
                     .build();
         }
-        CertifiedBlock first = archive.getFirstRetainedPosition() == 0 ? null : archive.readBlock(archive.getFirstRetainedHeight());
+        CertifiedBlock first =
+                archive.getFirstRetainedPosition() == 0 ? null : archive.readBlock(archive.getFirstRetainedHeight());
         return first == null || ordinal >= first.inboxes().getFirstOrdinal(memberIndex)
                 ? null
                 : createPrunedError(first, "retention has deleted the inbox's entries");
@@ -65,8 +68,10 @@ public record InboxLookup(BlockArchive archive, int memberIndex, @Nullable Block
         CertifiedBlock later = ArchiveMiss.findBlockAfterGap(
                 archive,
                 ordinal,
-                block -> isAfterRemoval(block) ? Long.MAX_VALUE : block.inboxes().getFirstOrdinal(memberIndex),
-                block -> isAfterRemoval(block) ? Long.MAX_VALUE : block.inboxes().getEndOrdinal(memberIndex));
+                block ->
+                        isAfterRemoval(block) ? Long.MAX_VALUE : block.inboxes().getFirstOrdinal(memberIndex),
+                block ->
+                        isAfterRemoval(block) ? Long.MAX_VALUE : block.inboxes().getEndOrdinal(memberIndex));
         return later == null || isAfterRemoval(later)
                 ? ArchiveMiss.createMissingError(archive, "ordinal=" + ordinal + " of the inbox")
                 : createPrunedError(later, "no peer supplies the inbox's entries that this validator lacks");

@@ -1,10 +1,10 @@
 package org.nauset.validator.api;
 
-import org.nauset.protocol.grpc.ErrorCode;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.InboxSlice;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.InboxChunk;
 
 /** One ReadInbox call, for the inbox of the caller's member. */
@@ -61,7 +61,10 @@ final class InboxStream extends ReaderStream<InboxChunk> {
         InboxLookup inbox = context.createInboxLookup(responses.getSession());
         if (inbox.isBeyondEnd(newest, nextOrdinal)) {
             if (inbox.isFinal(newest)) {
-                throw new RefusalException(ErrorCode.REVOKED, "memberIndex=" + getMemberIndex() + " is removed, and its inbox has no entry from ordinal=" + nextOrdinal + " on");
+                throw new RefusalException(
+                        ErrorCode.REVOKED,
+                        "memberIndex=" + getMemberIndex() + " is removed, and its inbox has no entry from ordinal="
+                                + nextOrdinal + " on");
             }
             nextPosition = newest.getHeader().getEndPosition();
             return null;

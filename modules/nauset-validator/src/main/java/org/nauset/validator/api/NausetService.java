@@ -216,7 +216,8 @@ final class NausetService extends NausetGrpc.NausetImplBase {
             InboxProof proof = block == null ? null : inbox.findHead(block);
             if (proof == null) {
                 RefusalException.throwIfPresent(isRemoved ? inbox.findPrunedError(Long.MAX_VALUE) : null);
-                throw new RefusalException(ArchiveMiss.createMissingError(context.archive(), "a head of the inbox of memberIndex=" + inbox.memberIndex()));
+                throw new RefusalException(ArchiveMiss.createMissingError(
+                        context.archive(), "a head of the inbox of memberIndex=" + inbox.memberIndex()));
             }
             return InboxMessages.encodeStatus(proof, request.getKnownHeight());
         });

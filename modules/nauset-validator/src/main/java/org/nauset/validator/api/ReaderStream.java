@@ -54,7 +54,6 @@ abstract class ReaderStream<T> {
     /** Sends as much of one block as flow control allows. Returns false to wait for a block, the transport or a retry. It checks the reader's revocation after reading the block, so that the check covers every block up to that one. */
     abstract boolean sendNextBlock() throws RefusalException;
 
-
     /** Schedules a retry of a lookup that has missed, or ends the call with error if the misses have lasted too long. */
     final void handleMiss(Supplier<ApiError> error) throws RefusalException {
         miss = miss == null ? new ArchiveMiss(context) : miss;

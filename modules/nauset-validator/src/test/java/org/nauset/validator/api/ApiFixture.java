@@ -257,6 +257,7 @@ final class ApiFixture implements AutoCloseable {
     void startEpoch(UnaryOperator<ProposalBuilder> change) {
         EpochStatus previous = epochs.getStatus();
         epochs.startEpoch(change, appendBlock(0).checkpoint());
+        ledger.memberIndexes = context.getCommittee().listMemberIndexes();
         if (context.getCommittee().findMember(0) == null) {
             epochs.role = EpochStatus.Role.RETIRED;
         }

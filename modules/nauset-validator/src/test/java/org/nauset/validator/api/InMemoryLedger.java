@@ -1,5 +1,7 @@
 package org.nauset.validator.api;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,13 +13,17 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.block.DirectoryDigest;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.block.Snapshot;
@@ -25,6 +31,8 @@ import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.KeyPublication;
@@ -37,6 +45,7 @@ import org.nauset.validator.api.ClientDirectory.ClientState;
 final class InMemoryLedger implements ClientDirectory, BlockArchive {
     private final Genesis genesis;
     private final SigningContext signingContext;
+    private final Multiset<Integer> endOrdinals = HashMultiset.create();
     private final Map<Digest, ClientState> clients = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CertifiedBlock> storedBlocks = new ConcurrentSkipListMap<>();
     final List<KeyPublication> publications = new CopyOnWriteArrayList<>();
@@ -45,6 +54,12 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     final AtomicInteger archiveReadCount = new AtomicInteger();
     /** The number of each client's newest entries that await a checkpoint. */
     volatile long uncertifiedEntryCount;
+
+    /** Those of each later instruction. */
+    volatile List<Integer> recipients = List.of();
+
+    /** The committee of each later block. */
+    volatile List<Integer> memberIndexes = List.of(0, 1, 2, 3);
 
     volatile boolean hasUnreadableBlocks;
     volatile LongRanges abandonedHeights = LongRanges.EMPTY;
@@ -66,20 +81,24 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
 
     /** Applies entryCount entries of each client, interleaved, and returns their block without storing it. */
     CertifiedBlock applyBlock(EntryKind kind, List<Digest> clientIds, int entryCount, int payloadBytes) {
+        Attributes attributes = Attributes.NONE.withRecipients(kind == EntryKind.INSTRUCTION ? recipients : List.of());
         List<Entry> entries = new ArrayList<>();
         Bytes payload = Bytes.wrap(new byte[payloadBytes]);
         for (int index = 0; index < entryCount; index++) {
             for (Digest clientId : clientIds) {
                 ClientState client = getClient(clientId);
                 long sequence = client.lowestOpenSequence();
+                endOrdinals.addAll(attributes.getRecipients());
                 entries.add(new Entry(
+                        WireFormat.NEWEST,
                         nextPosition + entries.size(),
                         kind,
                         client.identity().memberIndex(),
                         clientId,
                         client.nextOrdinal(),
                         sequence,
-                        payload));
+                        payload,
+                        attributes));
                 clients.put(
                         clientId,
                         new ClientState(
@@ -91,21 +110,31 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
             }
         }
         MerkleTree tree = new MerkleTree(entries);
+        BlockInboxes inboxes =
+                BlockInboxes.compute(InboxLengths.create(memberIndexes, endOrdinals::count), entries, tree);
         BlockHeader header = new BlockHeader(
+                WireFormat.NEWEST,
                 height + 1,
                 Digest.ZERO,
                 nextPosition,
                 entries.size(),
-                (long) payloadBytes * entries.size(),
+                entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 tree.getRoot(),
                 Digest.ZERO,
                 timestampMillis,
                 Digest.ZERO,
-                0);
+                0,
+                inboxes.computeRoot(),
+                computeDirectoryDigest(publications));
         height = header.height();
         nextPosition = header.getEndPosition();
         return new CertifiedBlock(
-                new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])), List.of(), entries, tree);
+                new Checkpoint(header, Bytes.wrap(new byte[Checkpoint.SIGNATURE_BYTES])),
+                List.of(),
+                List.of(),
+                entries,
+                tree,
+                inboxes);
     }
 
     /** Frees the sequence numbers below firstSequence. The entry of the session's start is left to the caller. */
@@ -204,7 +233,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
 
     @Override
     public @Nullable List<KeyPublication> findPublications(Digest directoryDigest) {
-        return List.copyOf(publications);
+        return IntStream.rangeClosed(0, publications.size())
+                .mapToObj(version -> List.copyOf(publications).subList(0, version))
+                .filter(prefix -> computeDirectoryDigest(prefix).equals(directoryDigest))
+                .findFirst()
+                .orElse(null);
     }
 
     @Override
@@ -251,6 +284,14 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public long getFirstRetainedPosition() {
         return firstRetainedPosition;
+    }
+
+    private static Digest computeDirectoryDigest(List<KeyPublication> keys) {
+        Digest digest = DirectoryDigest.INITIAL;
+        for (KeyPublication key : keys) {
+            digest = DirectoryDigest.computeNext(digest, key);
+        }
+        return digest;
     }
 
     private long findPosition(Predicate<Entry> condition) {

@@ -1,5 +1,6 @@
 package org.nauset.client.reader.internal;
 
+import com.google.protobuf.Message;
 import io.grpc.ClientCall;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -17,7 +19,7 @@ import org.nauset.protocol.encoding.MalformedException;
 
 /** One ReadEntries or ReadInbox call. It collects chunks on its event loop, verifies blocks in parallel, and reports them in order. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback reads the result of its future.
-final class EntryCall<RequestT, ChunkT> {
+final class EntryCall<RequestT, ChunkT extends Message> {
     /** Two blocks for each worker thread. */
     private static final int MAX_PENDING_BLOCKS = 8;
 
@@ -33,6 +35,7 @@ final class EntryCall<RequestT, ChunkT> {
 
     private final ClientContext context;
     private final Executor eventLoop;
+    private final IntConsumer chunkSizeHandler;
     private final Consumer<VerifiedBlock> blockHandler;
     private final Consumer<ClientException> failureHandler;
     private final Consumer<MalformedException> invalidReplyHandler;
@@ -61,11 +64,13 @@ final class EntryCall<RequestT, ChunkT> {
             Executor eventLoop,
             ValidatorConnection connection,
             ReaderProtocol.Assembler<RequestT, ChunkT> assembler,
+            IntConsumer chunkSizeHandler,
             Consumer<VerifiedBlock> blockHandler,
             Consumer<ClientException> failureHandler,
             Consumer<MalformedException> invalidReplyHandler) {
         this.context = context;
         this.eventLoop = eventLoop;
+        this.chunkSizeHandler = chunkSizeHandler;
         this.blockHandler = blockHandler;
         this.failureHandler = failureHandler;
         this.invalidReplyHandler = invalidReplyHandler;
@@ -149,6 +154,7 @@ final class EntryCall<RequestT, ChunkT> {
 
     private void addChunk(ChunkT chunk) {
         isChunkRequested = false;
+        chunkSizeHandler.accept(chunk.getSerializedSize());
         boolean isFirstChunk = assembler.getCheckpoint() == null;
         ReaderProtocol.ReceivedBlock received = assembler.addChunk(chunk);
         boolean isPartial = assembler.getCheckpoint() != null;

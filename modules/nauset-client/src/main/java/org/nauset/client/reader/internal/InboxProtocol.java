@@ -49,10 +49,10 @@ public final class InboxProtocol implements ReaderProtocol {
 
     private Status decodeStatus(InboxStatus reply) {
         if (!reply.hasHead()) {
-            return new Status(null, Math.max(0, reply.getEndOrdinal()));
+            return new Status(null, Math.max(0, reply.getEndOrdinal()), reply.getSerializedSize());
         }
         InboxProof proof = InboxMessages.decodeProof(reply.getHead(), memberIndex);
-        return new Status(proof.checkpoint(), proof.head().endOrdinal());
+        return new Status(proof.checkpoint(), proof.head().endOrdinal(), reply.getSerializedSize());
     }
 
     private static final class SliceAssembler implements Assembler<ReadInboxRequest, InboxChunk> {

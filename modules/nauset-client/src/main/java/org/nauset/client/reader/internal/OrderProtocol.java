@@ -41,10 +41,10 @@ public final class OrderProtocol implements ReaderProtocol {
 
     private static Status decodeStatus(ValidatorStatus reply) {
         if (reply.getCheckpoint().isEmpty()) {
-            return new Status(null, 0);
+            return new Status(null, 0, reply.getSerializedSize());
         }
         Checkpoint checkpoint = ApiMessages.decodeCheckpoint(reply.getCheckpoint());
-        return new Status(checkpoint, checkpoint.header().getEndPosition());
+        return new Status(checkpoint, checkpoint.header().getEndPosition(), reply.getSerializedSize());
     }
 
     /** Neither decodes nor hashes entries, which is left to the workers. */

@@ -301,6 +301,7 @@ public final class ReaderDriver implements AutoCloseable {
 
     /** Only a checkpoint above all known ones is worth a pairing check. */
     private void verifyStatus(int linkIndex, ReaderProtocol.Status status) {
+        selector.addReceivedBytes(status.replyBytes());
         Checkpoint checkpoint = status.checkpoint();
         if (checkpoint == null || !tip.isBelow(checkpoint.header(), status.endPosition())) {
             selector.handleStatus(linkIndex, Math.min(status.endPosition(), tip.endPosition()), getNowMillis());
@@ -397,6 +398,7 @@ public final class ReaderDriver implements AutoCloseable {
                             ReaderDriver.this::scheduleEvent,
                             getConnection(linkIndex),
                             protocol.createAssembler(fromPosition),
+                            selector::addReceivedBytes,
                             block -> selector.handleBlock(linkIndex, block, getNowMillis()),
                             error -> handleStreamEnd(linkIndex, error),
                             cause -> handleInvalidReply(linkIndex, cause)));

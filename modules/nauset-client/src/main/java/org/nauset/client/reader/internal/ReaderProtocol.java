@@ -1,5 +1,6 @@
 package org.nauset.client.reader.internal;
 
+import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +18,15 @@ public interface ReaderProtocol {
      * A validator's length of the sequence.
      *
      * @param checkpoint certifies endPosition if its signature is valid; null if endPosition is only a hint
+     * @param replyBytes the size of the message
      */
-    record Status(@Nullable Checkpoint checkpoint, long endPosition) {}
+    record Status(@Nullable Checkpoint checkpoint, long endPosition, int replyBytes) {}
 
     /** @param verifier hashes the entries, and throws {@link MalformedException} if they differ from the checkpoint */
     record ReceivedBlock(Checkpoint checkpoint, long sizeBytes, Supplier<VerifiedBlock> verifier) {}
 
     /** The request of one stream, and the state that joins its chunks to consecutive blocks. */
-    interface Assembler<RequestT, ChunkT> {
+    interface Assembler<RequestT, ChunkT extends Message> {
         MethodDescriptor<RequestT, ChunkT> getMethod();
 
         RequestT createRequest();

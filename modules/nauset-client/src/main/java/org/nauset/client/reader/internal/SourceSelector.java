@@ -85,6 +85,7 @@ final class SourceSelector {
     private int supplierIndex = -1;
     private long raceCount;
     private long failureCount;
+    private long receivedBytes;
 
     /** @param validators in order of preference; the reader returns to the first preferredCount after a fault */
     SourceSelector(
@@ -201,6 +202,10 @@ final class SourceSelector {
                 Math.max(block.entries().size(), RANGE_BYTES * block.entries().size() / block.sizeBytes());
     }
 
+    void addReceivedBytes(long sizeBytes) {
+        receivedBytes += sizeBytes;
+    }
+
     void handleConsumption(VerifiedBlock block) {
         buffer.recordConsumption(block);
     }
@@ -231,7 +236,8 @@ final class SourceSelector {
                 streams.size(),
                 (int) pool.listConnectedLinks().filter(link -> link.hasReplied).count(),
                 raceCount,
-                failureCount);
+                failureCount,
+                receivedBytes);
     }
 
     private void updateState(boolean isBufferFull, long nowMillis) {

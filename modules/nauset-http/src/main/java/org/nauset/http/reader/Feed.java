@@ -57,10 +57,11 @@ final class Feed implements AutoCloseable {
             // A new stream reads the keyring again.
             return !window.getLine(cursor).isUndecided() || !isKeyRetryDue();
         }
+        boolean isReachedSoon = conclusiveError == null
+                && missingCount <= MAX_SKIPPED_LINE_COUNT
+                && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT;
         // After an undecided line, the stream's watermark has stopped.
-        return firstUndecidedNanos == null
-                && (cursor == endCursor
-                        || (missingCount <= MAX_SKIPPED_LINE_COUNT && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT));
+        return firstUndecidedNanos == null && (cursor == endCursor || isReachedSoon);
     }
 
     /**
@@ -80,7 +81,7 @@ final class Feed implements AutoCloseable {
         Long fillDeadlineNanos = null;
         while (true) {
             long availableCount = window.getEndCursor() - cursor;
-            if (availableCount <= 0 && conclusiveError != null) {
+            if (availableCount == 0 && conclusiveError != null) {
                 throw createRefusal(cursor, conclusiveError);
             }
             if (!canServe(cursor)) {
@@ -137,9 +138,7 @@ final class Feed implements AutoCloseable {
     }
 
     private HttpRefusalException createRefusal(long cursor, @Nullable RuntimeException cause) {
-        boolean isPruned = cause instanceof ClientException error
-                && error.getCode() == ErrorCode.PRUNED
-                && cursor == window.getEndCursor();
+        boolean isPruned = cause instanceof ClientException error && error.getCode() == ErrorCode.PRUNED;
         return new HttpRefusalException(
                 isPruned ? HttpStatus.GONE_410 : HttpStatus.SERVICE_UNAVAILABLE_503,
                 "cannot read " + kind.getCursorName() + "=" + cursor + ": "

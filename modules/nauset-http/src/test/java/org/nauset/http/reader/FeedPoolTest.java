@@ -147,6 +147,16 @@ class FeedPoolTest {
     }
 
     @Test
+    void streamWhoseNextLineIsPrunedDoesNotRefuseAHigherCursor() throws Exception {
+        assertThat(readPage(0, 1).lines()).isEmpty();
+        streams.firstRetainedCursor = 20;
+        streams.endCursor = 30;
+        assertThatThrownBy(() -> startLongPoll(0).get()).hasMessageContaining("cannot read ordinal=0: PRUNED");
+
+        assertThat(listCursors(readPage(20, 1))).containsExactly(20L);
+    }
+
+    @Test
     void failureOfTheProcessIsReportedAndTheNextRequestOpensAStream() throws Exception {
         streams.thrownError = new IllegalStateException("broken");
         assertThat(readRefusal(0)).contains("broken");

@@ -14,6 +14,7 @@ import org.nauset.client.line.Line;
 import org.nauset.client.line.LineStream;
 import org.nauset.client.line.StreamKind;
 import org.nauset.client.reader.ReaderStatistics;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** An inbox with 10 lines per block. Block b has the time 1000 + b, and the watermark stops at an undecided line. */
 final class ScriptedStreams {
@@ -35,6 +36,7 @@ final class ScriptedStreams {
     final AtomicInteger openCount = new AtomicInteger();
     final AtomicLong readLineCount = new AtomicLong();
     final Set<Long> undecidedCursors = ConcurrentHashMap.newKeySet();
+    volatile long firstRetainedCursor;
     volatile long endCursor;
     volatile String payload = "";
     volatile ClientException lastError;
@@ -61,9 +63,14 @@ final class ScriptedStreams {
                 if (thrownError != null) {
                     throw thrownError;
                 }
+                long certifiedCursor = endCursor;
+                if (nextCursor < firstRetainedCursor) {
+                    throw new ClientException(ErrorCode.PRUNED, "deleted");
+                }
                 long timestamp = computeTimestamp(nextCursor);
                 List<TestLine> lines = LongStream.range(
-                                nextCursor, Math.min(endCursor, (nextCursor / BLOCK_LINE_COUNT + 1) * BLOCK_LINE_COUNT))
+                                nextCursor,
+                                Math.min(certifiedCursor, (nextCursor / BLOCK_LINE_COUNT + 1) * BLOCK_LINE_COUNT))
                         .mapToObj(cursor -> new TestLine(cursor, timestamp, undecidedCursors.contains(cursor), payload))
                         .toList();
                 if (lines.isEmpty()) {

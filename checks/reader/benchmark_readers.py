@@ -15,7 +15,8 @@ from collections.abc import Iterator
 from kafka_processes import KafkaProcesses
 from reader_deployment import CURSOR_NAMES, NAUSET, ReaderDeployment, create_payload, send_request, wait_until
 
-BATCHES_PER_SECOND = 100
+GATEWAY_COUNT = 3
+BATCHES_PER_SECOND = 400
 LAG_SAMPLE_INTERVAL = 100
 
 
@@ -26,6 +27,7 @@ class Consumer:
         self.stream = stream
         self.next_cursor = 0
         self.payment_count = 0
+        self.payment_indexes: set[int] = set()
         self.first_time = 0.0
         self.last_time = 0.0
         self.lags_millis: list[float] = []
@@ -34,10 +36,14 @@ class Consumer:
     def handle_record(self, record: dict) -> None:
         if "watermark" in record:
             return
-        if record[CURSOR_NAMES[self.stream]] != self.next_cursor or (
-            self.stream == "inbox" and base64.b64decode(record["payload_base64"]) != create_payload(self.next_cursor)
-        ):
+        if record[CURSOR_NAMES[self.stream]] != self.next_cursor:
             self.error = f"record={record}; expected cursor={self.next_cursor}"
+        if self.stream == "inbox":
+            payload = base64.b64decode(record["payload_base64"])
+            index = int(payload.split(maxsplit=2)[1])
+            if payload != create_payload(index) or index in self.payment_indexes:
+                self.error = f"record={record} has a wrong or repeated payment"
+            self.payment_indexes.add(index)
         self.next_cursor += 1
         if record.get("kind", "instruction") == "instruction":
             if self.payment_count % LAG_SAMPLE_INTERVAL == 0:
@@ -101,11 +107,11 @@ def measure_consumer(deployment: ReaderDeployment, consumer: Consumer, rate: int
     }
     if duration_seconds:
         consumer.lags_millis.clear()
-        start_time = time.time()
-        deployment.submit_payments(generate_batch_sizes(rate, duration_seconds))
+        consumer.first_time = 0.0
+        deployment.submit_payments(generate_batch_sizes(rate, duration_seconds), GATEWAY_COUNT)
         consumer.wait_for_payments(deployment.payment_count)
         percentiles = statistics.quantiles(consumer.lags_millis, n=100)
-        result["live_rate"] = round(rate * duration_seconds / (consumer.last_time - start_time))
+        result["live_rate"] = round(rate * duration_seconds / (consumer.last_time - consumer.first_time))
         result |= {"lag_p50_ms": round(percentiles[49]), "lag_p99_ms": round(percentiles[98])}
     return result
 
@@ -120,7 +126,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with ReaderDeployment(arguments.base_port) as deployment:
         deployment.start_cluster()
-        deployment.submit_payments([arguments.payments])
+        deployment.submit_payments([100] * (arguments.payments // 100), GATEWAY_COUNT)
         for interface in [arguments.interface] if arguments.interface else ["http", "kafka"]:
             kafka = KafkaProcesses(deployment) if interface == "kafka" else None
             for stream in CURSOR_NAMES:

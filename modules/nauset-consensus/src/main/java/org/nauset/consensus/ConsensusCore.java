@@ -24,6 +24,7 @@ import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.PendingUnits;
+import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitAdmission;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.DeliveryTracker;
@@ -163,7 +164,8 @@ public final class ConsensusCore implements EpochCore {
         admission = new UnitAdmission(committee, graph, pendingUnits, resolver, ports, new AdmissionListener());
         forks = new ForkHandler(context, graph, pendingUnits, shareOffenders, new ForkCallbacks());
         deliveries = new DeliveryTracker(context);
-        fetcher = new UnitFetcher(context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries);
+        fetcher = new UnitFetcher(
+                context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries, this::estimateHeavyBytes);
         fetchServer = new FetchServer(context, graph, forks.getAlertSender(), forks.getCertificates());
         WorkerBacklog workers = new WorkerBacklog(ports.tasks(), ports.clock());
         beacon = new Beacon(cluster, workers, shareOffenders, workers::getPrefetchRoundCount);
@@ -284,6 +286,7 @@ public final class ConsensusCore implements EpochCore {
             case ForwardedEnvelopes _ -> forwarding.handleEnvelopes(peer, verified.getEnvelopes());
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
+                acknowledgements.handleStatus(peer);
                 forks.observeKnownForkers(peer, status.knownForkers());
                 statusExchange.handleStatus(peer, status);
             }
@@ -320,7 +323,7 @@ public final class ConsensusCore implements EpochCore {
             admission.retryPendingUnits();
         }
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
-        acknowledgements.runStep();
+        deadlineMillis = Math.min(deadlineMillis, acknowledgements.runStep());
         if (canCreateUnit()) {
             deadlineMillis = Math.min(
                     deadlineMillis,
@@ -328,6 +331,8 @@ public final class ConsensusCore implements EpochCore {
                             chain.getDecidedHeight() - chain.getCertifiedHeight(),
                             verification.getUncheckedCount(),
                             recovery::requestPermission));
+        } else {
+            creator.recordPause();
         }
         if (synchronizer.shouldFetchUnits() && !ports.store().isFull()) {
             deadlineMillis = Math.min(deadlineMillis, fetcher.sendRequests());
@@ -411,7 +416,8 @@ public final class ConsensusCore implements EpochCore {
                 fetcher.getRequestCount(),
                 verification.getVerifiedSignatureCount(),
                 orderer.getCoinDecisionCount(),
-                graph.getQuorumCompletionCounts());
+                graph.getQuorumCompletionCounts(),
+                creator.copyWaitMillis());
     }
 
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
@@ -427,6 +433,10 @@ public final class ConsensusCore implements EpochCore {
                                 + Math.max(
                                         MIN_UNCERTIFIED_HEIGHTS,
                                         context.cluster().getParameters().gcDepth());
+    }
+
+    private long estimateHeavyBytes(Slot slot) {
+        return acknowledgements.estimateHeavyBytes(slot);
     }
 
     private boolean isFaulty(int validatorIndex) {
@@ -498,13 +508,18 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public double getQuorumByteRate() {
+            return load.getQuorumByteRate();
+        }
+
+        @Override
         public void handleQuorum(UnitReference unit) {
             verification.waiveOwnCheck(unit);
         }
 
-        /** A unit that is relayed earlier may never be linked, and would use the subscriber's link and this relay's window. */
+        /** A unit that is relayed earlier may never be linked. A heavy one is only fetched, so that it arrives once. */
         @Override
-        public void handleLinkableUnit(AdmittedUnit unit) {
+        public void handleLightUnit(AdmittedUnit unit) {
             if (!forks.isMuted(unit.getReference().creator())) {
                 fetchServer.forwardUnit(unit);
             }

@@ -176,7 +176,8 @@ public final class FollowerCore implements EpochCore {
                 0,
                 0,
                 0,
-                zeros);
+                zeros,
+                Map.of());
     }
 
     private final class ChainListener implements CertifiedChain.Listener {

@@ -30,6 +30,7 @@ import org.nauset.simulator.cluster.ValidatorOptions;
 import org.nauset.simulator.crypto.ClusterKeys;
 import org.nauset.simulator.crypto.SignatureSuite;
 import org.nauset.simulator.engine.EventScheduler;
+import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.simulator.engine.SimulationContext;
 import org.nauset.simulator.host.CostMeter;
 import org.nauset.simulator.host.LimitedCpuHost;
@@ -73,6 +74,14 @@ final class TimedRun {
             names = "--busy-percent",
             description = "The part of the load that goes to one validator, besides its share.")
     private double busyPercent;
+
+    @Option(
+            names = "--zipf-gateways",
+            description = "Spreads the load like this many gateways with Zipf exponent 1. Default: evenly.")
+    private int zipfGatewayCount;
+
+    @Option(names = "--sized-for", description = "Uses the unit limits of a cluster of this many validators.")
+    private @Nullable Integer sizingValidatorCount;
 
     @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
     private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
@@ -191,7 +200,7 @@ final class TimedRun {
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
             SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
                     ? submitters.getFirst()
-                    : context.random().drawElement(submitters);
+                    : drawSubmitter(context.random(), submitters);
             if (validator.isPaused()) {
                 continue;
             }
@@ -268,6 +277,15 @@ final class TimedRun {
         output.flush();
     }
 
+    private SimulatedValidator drawSubmitter(SeededRandom random, List<SimulatedValidator> submitters) {
+        if (zipfGatewayCount <= 0) {
+            return random.drawElement(submitters);
+        }
+        // A log-uniform rank, rounded so that rank k has about the weight 1 / k.
+        long rank = Math.round(0.5 * StrictMath.pow(2.0 * zipfGatewayCount + 1, random.nextDouble()));
+        return submitters.get((int) ((rank - 1) % submitters.size()));
+    }
+
     private ProcessTiming createTiming(CostMeter meter, int validatorIndex, int validatorCount) {
         long processingMicros = (long) (processingMillis * EventScheduler.MICROS_PER_MILLI);
         Double coreCount = hostCoreCount;
@@ -334,7 +352,8 @@ final class TimedRun {
     }
 
     private ProtocolParameters createParameters(int validatorCount) {
-        ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
+        ProtocolParameters defaults =
+                ProtocolParameters.createDefaults(Objects.requireNonNullElse(sizingValidatorCount, validatorCount));
         return new ProtocolParameters(
                 defaults.maxPayloadBytes(),
                 defaults.maxEnvelopeBytes(),

@@ -1,10 +1,13 @@
 package org.nauset.consensus.acknowledgement;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
@@ -29,16 +32,28 @@ public final class AcknowledgementHandler {
     /** A validator that is further behind has missed acknowledgements, and fetches whole rounds from one peer. */
     private static final int MAX_CURRENT_LAG_HEIGHTS = 4;
 
+    /** Three intervals between statuses. A peer that is silent for longer fetches nothing. */
+    private static final long PEER_TIMEOUT_MILLIS = 1500;
+
+    /** Acknowledgements travel with the next round's units, or with the one after if they wait for a check. */
+    private static final int PRECEDENT_ROUNDS = 2;
+    /** A unit's size varies with the duration of its round. */
+    private static final int PRECEDENT_SIZE_FACTOR = 3;
+
     private static final long POLL_INTERVAL_MILLIS = 100;
 
     /** What acknowledging needs from the rest of the core. The constructor calls none of these. */
     public interface Callbacks {
         long getClusterHeight();
 
+        /** The bytes per second in the units of the q least busy creators. */
+        double getQuorumByteRate();
+
         /** The own acknowledgement of unit no longer waits for an own check. */
         void handleQuorum(UnitReference unit);
 
-        void handleLinkableUnit(AdmittedUnit unit);
+        /** A unit that is not heavy has become linkable. */
+        void handleLightUnit(AdmittedUnit unit);
     }
 
     private final CoreContext context;
@@ -52,8 +67,11 @@ public final class AcknowledgementHandler {
     private final EarlyAcknowledgements earlyItems;
     private final AcknowledgementSender sender;
     private final LinkableUnits linkableUnits;
+    private final LinkBudget linkBudget;
     private final SenderWindows windows;
     private final long[] suspicionEndHeights;
+    /** By peer, when its latest status arrived. */
+    private final long[] statusMillis;
     /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
     private BitSet implicitAcknowledgers = new BitSet();
 
@@ -72,7 +90,11 @@ public final class AcknowledgementHandler {
         states = new SlotTable<>(validatorCount);
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
-        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
+        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLightUnit);
+        linkBudget =
+                new LinkBudget(context, graph, history, linkableUnits, callbacks::getQuorumByteRate, new Evidence());
+        statusMillis = new long[validatorCount];
+        Arrays.fill(statusMillis, Long.MIN_VALUE);
         windows = new SenderWindows(context, history);
         suspicionEndHeights = new long[validatorCount];
     }
@@ -93,17 +115,21 @@ public final class AcknowledgementHandler {
         boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
         boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount());
         UnitSize size = new UnitSize(committee.parameters(), unit.getPayloadBytes(), unit.getEnvelopeCount());
-        boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || (isSuspected(creator) && !size.isSmall()))
+        boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || isSuspected(creator))
+                && !size.isSmall()
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         // A validator that catches up fetches every unit, which is no evidence against creator.
-        boolean isFetched = unit.getArrival().sourcePeer() != creator
-                && !size.isSmall()
-                && reference.round() > callbacks.getClusterHeight();
+        boolean isFetched =
+                unit.getArrival().sourcePeer() != creator && reference.round() > callbacks.getClusterHeight();
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
+        state.isDeferred = isHeavy && creator != context.getOwnIndex();
+        linkableUnits.addUnit(state);
+        if (size.isSmall()) {
+            return false;
+        }
         states.addValue(reference.round(), creator, state);
         windows.chargeUnit(state);
-        linkableUnits.addUnit(state);
         earlyItems.visitItems(reference, (peer, hasFetched) -> addAcknowledger(state, peer, hasFetched));
         updateQuorum(state);
         boolean needsCheck =
@@ -133,13 +159,20 @@ public final class AcknowledgementHandler {
         }
     }
 
+    public void handleStatus(int peer) {
+        statusMillis[peer] = context.getNowMillis();
+    }
+
     public void handlePeerConnected(int peer) {
         sender.repeatItems(peer);
         updateImplicitAcknowledgers();
     }
 
-    /** Call before a unit may be created. The exchange of statuses makes steps frequent enough for the repetitions. */
-    public void runStep() {
+    /**
+     * Call before a unit may be created. Returns when to call it again; the exchange of statuses makes steps frequent enough for
+     * the repetitions.
+     */
+    public long runStep() {
         if (history.getHeight() != examinedHeight) {
             examinedHeight = history.getHeight();
             linkableUnits.retryAllUnits();
@@ -150,6 +183,7 @@ public final class AcknowledgementHandler {
             updateImplicitAcknowledgers();
             sender.repeatItemsIfDue();
         }
+        return linkBudget.releaseUnits();
     }
 
     /** Call when packets go to every peer anyway. */
@@ -163,6 +197,13 @@ public final class AcknowledgementHandler {
         windows.releaseCharges();
         states.removeBelow(graph.getFloor());
         earlyItems.pruneBelow(graph.getFloor());
+    }
+
+    /** The payload size of the heavy unit that peers have acknowledged in slot before its admission here, or 0. */
+    public long estimateHeavyBytes(Slot slot) {
+        return (long) earlyItems.getHeavySize(slot.round(), slot.creator())
+                * committee.parameters().maxUnitBytes()
+                / Acknowledgement.MAX_HEAVY_SIZE;
     }
 
     public LinkableUnits getLinkableUnits() {
@@ -213,17 +254,19 @@ public final class AcknowledgementHandler {
     }
 
     private void updateQuorum(UnitState state) {
-        if (!state.awaitsQuorum()) {
+        if (state.hasQuorum) {
             return;
         }
-        BitSet acknowledgers = (BitSet) state.acknowledgers.clone();
-        acknowledgers.or(implicitAcknowledgers);
+        BitSet acknowledgers = state.acknowledgers;
+        if (!implicitAcknowledgers.isEmpty()) {
+            acknowledgers = (BitSet) acknowledgers.clone();
+            acknowledgers.or(implicitAcknowledgers);
+        }
         if (acknowledgers.cardinality() >= committee.getQuorumSize()) {
             state.hasQuorum = true;
             // Liars may have shown this quorum only here, so peers can still need the own acknowledgement.
             addOwnAcknowledgement(state);
             callbacks.handleQuorum(state.getReference());
-            linkableUnits.retryUnit(state.getReference());
         }
     }
 
@@ -244,6 +287,32 @@ public final class AcknowledgementHandler {
         if (!peers.equals(implicitAcknowledgers)) {
             implicitAcknowledgers = peers;
             states.listValues(0, Long.MAX_VALUE).forEach(this::updateQuorum);
+        }
+    }
+
+    private final class Evidence implements LinkBudget.Evidence {
+        @Override
+        public boolean isWidelyHeld(UnitState state) {
+            long oldestMillis = context.getNowMillis() - PEER_TIMEOUT_MILLIS;
+            for (int peer = state.acknowledgers.nextClearBit(0);
+                    peer < statusMillis.length;
+                    peer = state.acknowledgers.nextClearBit(peer + 1)) {
+                if (statusMillis[peer] >= oldestMillis && !implicitAcknowledgers.get(peer)) {
+                    return false;
+                }
+            }
+            return state.hasQuorum;
+        }
+
+        @Override
+        public boolean hasPrecedent(UnitState state) {
+            UnitReference unit = state.getReference();
+            return !isSuspected(unit.creator())
+                    && LongStream.range(unit.round() - PRECEDENT_ROUNDS, unit.round())
+                            .mapToObj(round -> states.findFirst(round, unit.creator()))
+                            .anyMatch(earlier -> earlier != null
+                                    && earlier.hasQuorum
+                                    && PRECEDENT_SIZE_FACTOR * earlier.size.getFraction() >= state.size.getFraction());
         }
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.consensus.acknowledgement;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nauset.consensus.context.CoreContext;
@@ -75,6 +76,7 @@ final class AcknowledgementSender {
     }
 
     void broadcastItems() {
+        unsentItems.sort(Comparator.comparingLong(Acknowledgement.Item::round));
         sendItems(unsentItems, context.ports().network()::broadcast);
         unsentItems.clear();
     }

@@ -1,9 +1,11 @@
 package org.nauset.consensus.acknowledgement;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -13,11 +15,13 @@ import org.nauset.protocol.unit.UnitReference;
 final class EarlyAcknowledgements {
     private static final class SlotItems {
         final long[] digestPrefixes;
+        final byte[] heavySizes;
         final BitSet senders = new BitSet();
         final BitSet fetchers = new BitSet();
 
         SlotItems(int validatorCount) {
             digestPrefixes = new long[validatorCount];
+            heavySizes = new byte[validatorCount];
         }
     }
 
@@ -36,6 +40,7 @@ final class EarlyAcknowledgements {
             itemsBySlot.addValue(item.round(), item.creator(), items);
         }
         items.digestPrefixes[sender] = item.digestPrefix();
+        items.heavySizes[sender] = (byte) item.heavySize();
         items.senders.set(sender);
         items.fetchers.set(sender, item.isFetched());
     }
@@ -49,6 +54,17 @@ final class EarlyAcknowledgements {
                             items.digestPrefixes[sender] == unit.digest().word0())
                     .forEach(sender -> visitor.accept(sender, items.fetchers.get(sender)));
         }
+    }
+
+    /** The (f + 1)-th largest heavySize that was reported for the slot, which liars cannot raise. */
+    int getHeavySize(long round, int creator) {
+        SlotItems items = itemsBySlot.findFirst(round, creator);
+        if (items == null) {
+            return 0;
+        }
+        byte[] sizes = items.heavySizes.clone();
+        Arrays.sort(sizes);
+        return sizes[validatorCount - 1 - Genesis.computeFaultBound(validatorCount)];
     }
 
     void pruneBelow(long round) {

@@ -1,9 +1,11 @@
 package org.nauset.consensus.acknowledgement;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
@@ -14,25 +16,10 @@ import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * The admitted units that an own unit may link. A unit is linkable once it is ordered or below the floor, or if it awaits no
- * quorum of acknowledgements and its parents are linkable. That is never revoked.
+ * The admitted units that an own unit may link. A unit is linkable once it is ordered or below the floor, or if it is
+ * not deferred and its parents are linkable. That is never revoked.
  */
 public final class LinkableUnits {
-    private static final class WaitingUnit {
-        final UnitState state;
-        final List<WaitingUnit> blockedChildren = new ArrayList<>();
-        /** True while the unit is among one parent's blockedChildren. */
-        boolean isBlocked;
-
-        WaitingUnit(UnitState state) {
-            this.state = state;
-        }
-
-        UnitReference getReference() {
-            return state.getReference();
-        }
-    }
-
     private final int ownIndex;
     private final int quorumSize;
     private final UnitGraph graph;
@@ -40,9 +27,12 @@ public final class LinkableUnits {
     private final Consumer<AdmittedUnit> listener;
     private final SlotTable<AdmittedUnit> linkableUnits;
     private final SlotTable<WaitingUnit> waitingUnits;
+    /** The deferred units whose parents are linkable. */
+    private final NavigableMap<UnitReference, UnitState> deferredUnits = new TreeMap<>();
+
     private long quorumRound;
 
-    /** @param listener receives each unit when it becomes linkable */
+    /** @param listener receives each unit that is not heavy when it becomes linkable */
     LinkableUnits(CoreContext context, UnitGraph graph, OrderingHistory history, Consumer<AdmittedUnit> listener) {
         ownIndex = context.getOwnIndex();
         quorumSize = context.cluster().getCommittee().getQuorumSize();
@@ -69,29 +59,59 @@ public final class LinkableUnits {
         return waitingUnits.findValue(unit, WaitingUnit::getReference) != null;
     }
 
-    void addUnit(UnitState state) {
-        WaitingUnit waiting = new WaitingUnit(state);
-        if (checkConditions(waiting)) {
-            addLinkableUnit(state.unit);
-        } else {
-            waitingUnits.addValue(
-                    state.getReference().round(), state.getReference().creator(), waiting);
-        }
+    /** A view of the deferred units whose parents are linkable. */
+    Collection<UnitState> getDeferredUnits() {
+        return deferredUnits.values();
     }
 
-    /** Call when unit has reached its quorum. */
+    List<WaitingUnit> listWaitingUnits(long round) {
+        return waitingUnits.listValues(round, round);
+    }
+
+    boolean hasLinkableUnit(long round, int creator) {
+        return linkableUnits.findFirst(round, creator) != null;
+    }
+
+    int countLinkableCreators(long round) {
+        return linkableUnits.getCreatorCount(round);
+    }
+
+    void addUnit(UnitState state) {
+        WaitingUnit waiting = new WaitingUnit(state);
+        if (waitingUnits.getSize() > 0) {
+            for (UnitReference reference : state.unit.getHeader().listParents(state.unit.getStrongParentDigests())) {
+                WaitingUnit parent = waitingUnits.findValue(reference, WaitingUnit::getReference);
+                if (parent != null) {
+                    waiting.parents.add(parent);
+                    parent.children.add(waiting);
+                }
+            }
+        }
+        waitingUnits.addValue(state.getReference().round(), state.getReference().creator(), waiting);
+        retryUnit(state.getReference());
+    }
+
+    /** Call when unit is no longer deferred. */
     void retryUnit(UnitReference unit) {
         Queue<UnitReference> queue = new ArrayDeque<>(List.of(unit));
         while (!queue.isEmpty()) {
             UnitReference reference = queue.remove();
             WaitingUnit waiting = waitingUnits.findValue(reference, WaitingUnit::getReference);
-            if (waiting != null && checkConditions(waiting)) {
+            if (waiting == null) {
+                continue;
+            }
+            boolean isReady = waiting.parents.isEmpty();
+            if ((isReady && !waiting.state.isDeferred) || isSettled(reference)) {
                 waitingUnits.removeValue(reference.round(), reference.creator(), waiting);
-                addLinkableUnit(waiting.state.unit);
-                for (WaitingUnit child : waiting.blockedChildren) {
-                    child.isBlocked = false;
+                deferredUnits.remove(reference);
+                addLinkableUnit(waiting.state);
+                waiting.parents.forEach(parent -> parent.children.remove(waiting));
+                for (WaitingUnit child : waiting.children) {
+                    child.parents.remove(waiting);
                     queue.add(child.getReference());
                 }
+            } else if (isReady) {
+                deferredUnits.put(reference, waiting.state);
             }
         }
     }
@@ -105,38 +125,18 @@ public final class LinkableUnits {
         linkableUnits.removeBelow(graph.getFloor());
     }
 
-    private void addLinkableUnit(AdmittedUnit unit) {
+    private void addLinkableUnit(UnitState state) {
+        AdmittedUnit unit = state.unit;
         long round = unit.getReference().round();
         if (round >= graph.getFloor()) {
             linkableUnits.addValue(round, unit.getReference().creator(), unit);
             if (linkableUnits.getCreatorCount(round) >= quorumSize) {
                 quorumRound = Math.max(quorumRound, round);
             }
-            listener.accept(unit);
-        }
-    }
-
-    /** Returns true if the unit is linkable. Otherwise it registers the unit with the parent that blocks it, if any. */
-    private boolean checkConditions(WaitingUnit waiting) {
-        AdmittedUnit unit = waiting.state.unit;
-        if (isSettled(unit.getReference())) {
-            return true;
-        }
-        if (waiting.isBlocked || waiting.state.awaitsQuorum()) {
-            return false;
-        }
-        if (waitingUnits.getSize() == 0) {
-            return true;
-        }
-        for (UnitReference reference : unit.getHeader().listParents(unit.getStrongParentDigests())) {
-            WaitingUnit parent = waitingUnits.findValue(reference, WaitingUnit::getReference);
-            if (parent != null) {
-                waiting.isBlocked = true;
-                parent.blockedChildren.add(waiting);
-                return false;
+            if (!state.isHeavy) {
+                listener.accept(unit);
             }
         }
-        return true;
     }
 
     private boolean isSettled(UnitReference unit) {

@@ -56,7 +56,7 @@ public final class SenderWindows {
     }
 
     void chargeUnit(UnitState state) {
-        if (!state.size.isSmall() && !history.isOrdered(state.getReference())) {
+        if (!history.isOrdered(state.getReference())) {
             Window window = getWindow(
                     state.unit.getArrival().sourcePeer(), state.getReference().creator());
             window.charges.add(new Charge(state, history.getHeight()));
@@ -78,7 +78,7 @@ public final class SenderWindows {
         double usedSize = 0;
         for (Charge charge : window.charges) {
             if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
-                usedSize += charge.state().size.fraction();
+                usedSize += charge.state().size.getFraction();
             }
         }
         return usedSize >= windowSize && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;

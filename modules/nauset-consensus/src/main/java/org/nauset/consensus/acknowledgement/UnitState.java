@@ -18,6 +18,8 @@ final class UnitState {
     int fetchedCount;
     /** q validators count as having acknowledged the unit. It is never reset. */
     boolean hasQuorum;
+    /** The unit is heavy, and the {@link LinkBudget} has not released it. */
+    boolean isDeferred;
 
     UnitState(AdmittedUnit unit, UnitSize size, boolean isHeavy, boolean isFetched) {
         this.unit = unit;
@@ -45,6 +47,8 @@ final class UnitState {
     }
 
     Acknowledgement.Item createItem() {
-        return new Acknowledgement.Item(getReference(), isFetched);
+        int heavySize =
+                isHeavy ? (int) Math.ceil(Math.min(1, size.byteFraction()) * Acknowledgement.MAX_HEAVY_SIZE) : 0;
+        return new Acknowledgement.Item(getReference(), isFetched, heavySize);
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.consensus.creation;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -13,7 +14,7 @@ import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedUnit;
-import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.RoundWait;
 import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
@@ -69,6 +70,7 @@ public final class UnitCreator {
     private final UnitClock unitClock;
     private final LoadEstimator load;
     private final Listener listener;
+    private final RoundWaits waits;
     private long createdMillis;
     private long broadcastMillis;
     private boolean isSyncing;
@@ -100,6 +102,7 @@ public final class UnitCreator {
         this.load = load;
         this.listener = listener;
         this.unitClock = unitClock;
+        waits = new RoundWaits(context.ports().clock());
         createdMillis = context.getNowMillis() - context.settings().idleRoundIntervalMillis();
         broadcastMillis = createdMillis;
     }
@@ -110,28 +113,36 @@ public final class UnitCreator {
         boolean isBehindCheckpoint =
                 graph.getCertifiedHeight() > graph.getStartRound() && quorumRound <= graph.getCertifiedHeight();
         if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
+            boolean hasAdmittedQuorum = graph.getQuorumRound() >= signing.getLastRound() && !isBehindCheckpoint;
+            waits.recordWait(isSyncing ? RoundWait.SYNC : hasAdmittedQuorum ? RoundWait.PARENTS : RoundWait.UNITS);
             return Long.MAX_VALUE;
         }
-        CoreSettings settings = context.settings();
-        long dueMillis = createdMillis
-                + (isIdle()
-                        ? Math.min(settings.idleRoundIntervalMillis(), MAX_IDLE_INTERVAL_MILLIS)
-                        : Math.max(
-                                load.getRoundIntervalMillis(),
-                                computeLagIntervalMillis(uncertifiedCount, uncheckedCount)));
+        long dueMillis = computeDueMillis(uncertifiedCount, uncheckedCount);
         if (context.getNowMillis() < dueMillis) {
             return dueMillis;
         }
         if (!signingPermission.getAsBoolean()) {
+            recordPause();
             return Long.MAX_VALUE;
         }
         long parentRound = parentSelector.selectParentRound(signing.getLastRound());
         List<UnitReference> strongParents = parentSelector.selectStrongParents(parentRound);
         if (strongParents.isEmpty()) {
+            waits.recordWait(RoundWait.PARENTS);
             return context.getNowMillis() + PARENT_POLL_MILLIS;
         }
+        waits.recordWait(RoundWait.SYNC);
         createUnit(parentRound + 1, strongParents);
         return Long.MAX_VALUE;
+    }
+
+    /** Call in place of {@link #createUnitIfDue} while creation pauses. */
+    public void recordPause() {
+        waits.recordWait(RoundWait.PAUSE);
+    }
+
+    public Map<RoundWait, Long> copyWaitMillis() {
+        return waits.copyTotalMillis();
     }
 
     /** True if a peer whose newest unit from this validator is of peerRound should have a later one by now. */
@@ -154,13 +165,18 @@ public final class UnitCreator {
      * Every round admits more of a flood, so rounds must not outrun the own signature checks. While liars withhold their
      * shares, they must not outrun the slowest honest validator either.
      */
-    private static long computeLagIntervalMillis(long uncertifiedCount, int uncheckedCount) {
-        return Math.max(
-                Math.min(uncheckedCount / UNCHECKED_COUNT_PER_MILLISECOND, MAX_CHECK_INTERVAL_MILLIS),
-                Math.clamp(
-                        (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS,
-                        0,
-                        MAX_LAG_INTERVAL_MILLIS));
+    private long computeDueMillis(long uncertifiedCount, int uncheckedCount) {
+        if (isIdle()) {
+            waits.recordWait(RoundWait.INTERVAL);
+            return createdMillis + Math.min(context.settings().idleRoundIntervalMillis(), MAX_IDLE_INTERVAL_MILLIS);
+        }
+        long loadMillis = load.getRoundIntervalMillis();
+        long checkMillis = Math.min(uncheckedCount / UNCHECKED_COUNT_PER_MILLISECOND, MAX_CHECK_INTERVAL_MILLIS);
+        long checkpointMillis = Math.min(
+                (uncertifiedCount - MAX_UNPACED_HEIGHT_COUNT) * INTERVAL_PER_HEIGHT_MILLIS, MAX_LAG_INTERVAL_MILLIS);
+        RoundWait lagReason = checkMillis > checkpointMillis ? RoundWait.CHECKS : RoundWait.CHECKPOINTS;
+        waits.recordWait(context.getNowMillis() < createdMillis + loadMillis ? RoundWait.INTERVAL : lagReason);
+        return createdMillis + Math.max(loadMillis, Math.max(checkMillis, checkpointMillis));
     }
 
     /** An idle validator still follows a peer into a new round, so that a quorum is ready when work arrives. */

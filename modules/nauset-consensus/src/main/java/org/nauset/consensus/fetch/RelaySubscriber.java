@@ -32,6 +32,7 @@ final class RelaySubscriber {
     private final CoreContext context;
     private final UnitGraph graph;
     private final ParentResolver resolver;
+    private final HeavySlots heavySlots;
     private final List<RelaySlots> slotsByCreator;
     private final int[] scores;
     private final long[] subscribedMillis;
@@ -41,7 +42,13 @@ final class RelaySubscriber {
     private final BitSet lateCreators = new BitSet();
     private final BitSet changedPeers = new BitSet();
 
-    RelaySubscriber(CoreContext context, UnitGraph graph, ParentResolver resolver, FailedSources failedSources) {
+    RelaySubscriber(
+            CoreContext context,
+            UnitGraph graph,
+            ParentResolver resolver,
+            FailedSources failedSources,
+            HeavySlots heavySlots) {
+        this.heavySlots = heavySlots;
         this.context = context;
         this.graph = graph;
         this.resolver = resolver;
@@ -68,6 +75,10 @@ final class RelaySubscriber {
     void observeUnit(int peer, UnitMessage message, boolean isNew) {
         UnitReference reference = message.unit().getReference();
         int creator = reference.creator();
+        // Relays do not forward a heavy unit, so it must not count against them.
+        if (peer != creator && heavySlots.isHeavy(new Slot(reference.round(), creator))) {
+            return;
+        }
         RelaySlots slots = slotsByCreator.get(creator);
         boolean isFetched = !message.strongParentDigests().isEmpty();
         // A reply with many units would otherwise end a trial before any relay could forward one.

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.nauset.consensus.dag.Slot;
 
 /**
@@ -20,15 +19,20 @@ final class SlotClaims {
 
     private record Claim(int peer, long sentMillis, int weight) {}
 
-    private final LongPredicate isCurrent;
+    @FunctionalInterface
+    interface Timeout {
+        /** True until a request for slot that was sent at sentMillis has timed out. */
+        boolean isCurrent(Slot slot, long sentMillis);
+    }
+
+    private final Timeout timeout;
     /** At most one claim per slot and peer. */
     private final Map<Slot, List<Claim>> claimsBySlot = new HashMap<>();
 
     private long nextExpiryMillis = Long.MIN_VALUE;
 
-    /** @param isCurrent tests whether a request that was sent at this time has not timed out */
-    SlotClaims(LongPredicate isCurrent) {
-        this.isCurrent = isCurrent;
+    SlotClaims(Timeout timeout) {
+        this.timeout = timeout;
     }
 
     void addClaims(List<Slot> slots, int peer, long sentMillis, boolean isTrusted) {
@@ -43,7 +47,7 @@ final class SlotClaims {
     /** True if no further peer may be asked for slot now. */
     boolean isClaimed(Slot slot) {
         return claimsBySlot.getOrDefault(slot, List.of()).stream()
-                        .mapToInt(claim -> isCurrent.test(claim.sentMillis()) ? claim.weight() : FAILED_WEIGHT)
+                        .mapToInt(claim -> timeout.isCurrent(slot, claim.sentMillis()) ? claim.weight() : FAILED_WEIGHT)
                         .sum()
                 >= TRUSTED_WEIGHT;
     }
@@ -59,10 +63,10 @@ final class SlotClaims {
         }
         nextExpiryMillis = nowMillis + FAILURE_LIFETIME_MILLIS / 4;
         claimsBySlot
-                .values()
-                .removeIf(claims -> claims.stream()
+                .entrySet()
+                .removeIf(entry -> entry.getValue().stream()
                         .allMatch(claim -> nowMillis >= claim.sentMillis() + FAILURE_LIFETIME_MILLIS
-                                && !isCurrent.test(claim.sentMillis())));
+                                && !timeout.isCurrent(entry.getKey(), claim.sentMillis())));
     }
 
     private void putClaim(List<Slot> slots, Claim claim) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,12 @@ public final class UnitFetcher {
     private static final long POLL_INTERVAL_MILLIS = 10;
 
     /** @param slots those that the peer must supply */
-    private record OpenRequest(UnitReference anchor, List<Slot> slots, long sentMillis, boolean mayAwaitCertificate) {}
+    private record OpenRequest(
+            UnitReference anchor,
+            List<Slot> slots,
+            long sentMillis,
+            long transferMillis,
+            boolean mayAwaitCertificate) {}
 
     private static final class Source {
         @Nullable
@@ -81,17 +87,21 @@ public final class UnitFetcher {
     private final BacklogFetch backlog;
     private final List<Source> sources;
     private final SlotClaims claims;
+    private final HeavySlots heavySlots;
     private long nextPollMillis;
     private long requestCount;
     private int descentCount;
 
+    /** @param heavyBytes the size of the heavy unit in a slot, or 0 */
     public UnitFetcher(
             CoreContext context,
             UnitGraph graph,
             PendingUnits pendingUnits,
             ParentResolver resolver,
             ForkFetchPolicy forkPolicy,
-            DeliveryTracker deliveries) {
+            DeliveryTracker deliveries,
+            ToLongFunction<Slot> heavyBytes) {
+        heavySlots = new HeavySlots(graph, heavyBytes);
         withholding = new WithholdingDetector(context.getValidatorCount(), graph.getStartRound());
         this.forkPolicy = forkPolicy;
         this.graph = graph;
@@ -102,9 +112,12 @@ public final class UnitFetcher {
         ports = context.ports();
         queueingDelay = new QueueingDelay(context, graph);
         failedSources = new FailedSources(context.getValidatorCount(), context::getNowMillis);
-        relays = new RelaySubscriber(context, graph, resolver, failedSources);
-        claims = new SlotClaims(sentMillis ->
-                context.getNowMillis() < sentMillis + CLAIM_MILLIS + queueingDelay.getDelayMillis(sentMillis));
+        relays = new RelaySubscriber(context, graph, resolver, failedSources, heavySlots);
+        claims = new SlotClaims((slot, sentMillis) -> context.getNowMillis()
+                < sentMillis
+                        + CLAIM_MILLIS
+                        + heavySlots.getTransferMillis(slot)
+                        + queueingDelay.getDelayMillis(sentMillis));
         backlog = new BacklogFetch(context, graph, pendingUnits, queueingDelay);
         nextPollMillis = ports.clock().getMonotonicMillis();
         sources =
@@ -213,7 +226,7 @@ public final class UnitFetcher {
     /** A request stays open while its reply may be in flight, because a second one would bring the same units. */
     private void closeRequestIfLost(int peer, OpenRequest request, long nowMillis) {
         long deadlineMillis = request.sentMillis() + REPLY_TIMEOUT_MILLIS;
-        if (nowMillis >= deadlineMillis + queueingDelay.getDelayMillis(request.sentMillis())
+        if (nowMillis >= deadlineMillis + queueingDelay.getDelayMillis(request.sentMillis()) + request.transferMillis()
                 && !request.mayAwaitCertificate()) {
             failedSources.recordFailure(peer);
         }
@@ -283,7 +296,7 @@ public final class UnitFetcher {
         }
         sendRequest(
                 peer,
-                new OpenRequest(anchor.getReference(), List.of(), nowMillis, true),
+                new OpenRequest(anchor.getReference(), List.of(), nowMillis, 0, true),
                 missingCreators,
                 listHoldings());
     }
@@ -299,9 +312,9 @@ public final class UnitFetcher {
             missing = resolver.findMissingParents(anchor);
         }
         missing = forkPolicy.takeDueParents(peer, anchor, missing);
-        List<Slot> slots = missing.absentSlots().stream()
+        List<Slot> slots = heavySlots.keepOneHeavySlot(missing.absentSlots().stream()
                 .filter(slot -> !isClaimed(slot) && nowMillis >= getFetchMillis(unit, slot))
-                .toList();
+                .toList());
         if ((slots.isEmpty() && !missing.needsParentList()) || backlog.isInBacklog(anchor)) {
             return false;
         }
@@ -309,12 +322,15 @@ public final class UnitFetcher {
         List<Slot> unforkedSlots = slots.stream()
                 .filter(slot -> !forkPolicy.isForker(slot.creator()))
                 .toList();
+        long transferMillis =
+                slots.stream().mapToLong(heavySlots::getTransferMillis).max().orElse(0);
         OpenRequest request = new OpenRequest(
                 anchor.getReference(),
                 unforkedSlots,
                 nowMillis,
+                transferMillis,
                 slots.isEmpty() || unforkedSlots.size() < slots.size());
-        claims.addClaims(unforkedSlots, peer, nowMillis, isTrusted(peer));
+        claims.addClaims(unforkedSlots, peer, nowMillis, isTrusted(peer, transferMillis));
         BitSet missingCreators = collectCreators(slots);
         if (missing.needsParentList()) {
             // The list will probably name another variant, which would cost a second round trip.
@@ -350,8 +366,9 @@ public final class UnitFetcher {
         return claims.isClaimed(slot) || (backlog.claimsSlot(slot) && !forkPolicy.isForker(slot.creator()));
     }
 
-    private boolean isTrusted(int peer) {
-        return !sources.get(peer).isUnreliable
+    /** A reply may have brought nothing only because it came second, which does not justify two copies of a heavy unit. */
+    private boolean isTrusted(int peer, long transferMillis) {
+        return (!sources.get(peer).isUnreliable || transferMillis > 0)
                 && !failedSources.hasFailed(peer)
                 && !withholding.isWithheld(new Slot(graph.getQuorumRound(), peer));
     }

@@ -1,6 +1,7 @@
 package org.nauset.consensus.port;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * An immutable view of the core's progress.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param verifiedSignatureCount the envelope signatures that this validator has checked for other validators' units
  * @param coinDecisionCount the candidates decided with the coin
  * @param quorumCompletionCounts by creator, the rounds in which its unit completed the quorum here
+ * @param roundWaitMillis how long own units have waited for each reason; a missing one counts as 0
  */
 public record CoreStatus(
         Phase phase,
@@ -35,7 +37,8 @@ public record CoreStatus(
         long fetchRequestCount,
         long verifiedSignatureCount,
         long coinDecisionCount,
-        List<Long> quorumCompletionCounts) {
+        List<Long> quorumCompletionCounts,
+        Map<RoundWait, Long> roundWaitMillis) {
 
     /** The lowest height that backfill has yet to fetch, or 0. */
     public long missingBlockHeight() {
@@ -72,7 +75,8 @@ public record CoreStatus(
                 fetchRequestCount,
                 verifiedSignatureCount,
                 coinDecisionCount,
-                quorumCompletionCounts);
+                quorumCompletionCounts,
+                roundWaitMillis);
     }
 
     /** Only an ACTIVE validator accepts submissions. */

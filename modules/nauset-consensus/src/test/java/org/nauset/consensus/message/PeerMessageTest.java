@@ -71,7 +71,8 @@ class PeerMessageTest {
         assertRejected(new FetchRequest(unit, new BitSet(), List.of()), "holdings=0");
         assertRejected(new FetchReply(foreignUnit, List.of()), "validatorIndex=4");
         assertRejected(new Attestation(List.of(foreignUnit)), "validatorIndex=4");
-        assertRejected(new Acknowledgement(List.of(new Acknowledgement.Item(foreignUnit, false))), "validatorIndex=4");
+        assertRejected(
+                new Acknowledgement(List.of(new Acknowledgement.Item(foreignUnit, false, 0))), "validatorIndex=4");
         assertRejected(
                 createForwarded(Envelope.createOpenSession(Digest.ZERO, SessionId.NONE, 1), 1), "kind=OPEN_SESSION");
         Envelope ordered = Envelope.createUnsigned(

@@ -66,7 +66,8 @@ public final class SampleMessages {
                         3,
                         () -> new Acknowledgement.Item(
                                 samples.createReference(),
-                                samples.createDigest().word0() < 0)));
+                                samples.createDigest().word0() < 0,
+                                random.nextInt(Acknowledgement.MAX_HEAVY_SIZE + 1))));
             case UPLINK_PROBE -> new UplinkProbe(random.nextLong(), samples.createCounter());
             case FORWARDING_ALLOWANCE ->
                 new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());

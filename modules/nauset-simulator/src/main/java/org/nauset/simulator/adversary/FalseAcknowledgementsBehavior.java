@@ -3,7 +3,7 @@ package org.nauset.simulator.adversary;
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
 
-/** Reports every honest unit as fetched, so that one honest fetch makes its creator suspect, and acknowledges invented units. */
+/** Reports every honest unit as full and fetched, so that one honest fetch makes its creator suspect, and acknowledges invented units. */
 record FalseAcknowledgementsBehavior(AdversaryContext context) implements ByzantineBehavior {
     private static final int MAX_ROUNDS_AHEAD = 32;
 
@@ -17,7 +17,11 @@ record FalseAcknowledgementsBehavior(AdversaryContext context) implements Byzant
                 peer,
                 new Acknowledgement(acknowledgement.items().stream()
                         .map(item -> new Acknowledgement.Item(
-                                item.creator(), item.round(), item.digestPrefix(), !context.isColluder(item.creator())))
+                                item.creator(),
+                                item.round(),
+                                item.digestPrefix(),
+                                !context.isColluder(item.creator()),
+                                Acknowledgement.MAX_HEAVY_SIZE))
                         .toList()));
         sender.sendMessage(
                 peer,
@@ -26,7 +30,8 @@ record FalseAcknowledgementsBehavior(AdversaryContext context) implements Byzant
                                 item.creator(),
                                 item.round() + context.random().nextInt(1, MAX_ROUNDS_AHEAD),
                                 context.random().nextLong(),
-                                /* isFetched= */ true))
+                                /* isFetched= */ true,
+                                Acknowledgement.MAX_HEAVY_SIZE))
                         .toList()));
     }
 }

@@ -225,7 +225,7 @@ class AcknowledgedParentsTest {
 
     private static Acknowledgement createAcknowledgement(UnitMessage unit) {
         return new Acknowledgement(
-                List.of(new Acknowledgement.Item(unit.unit().getReference(), /* isFetched= */ false)));
+                List.of(new Acknowledgement.Item(unit.unit().getReference(), /* isFetched= */ false, 0)));
     }
 
     private static long countFetches(ScriptedCluster cluster) {

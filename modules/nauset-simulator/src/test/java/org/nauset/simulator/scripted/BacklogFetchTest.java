@@ -7,10 +7,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.params.LongRangeSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
@@ -28,38 +29,31 @@ class BacklogFetchTest {
     private long nextSequence;
     private long fetchedBytes;
 
-    /** While the liars keep withholding, the lag oscillates with the beacon, so it is judged over several clusters. */
-    @Test
-    void validatorThatEveryCheckpointNeedsFetchesEachUnitAboutOnce() {
-        long[] lags = LongStream.rangeClosed(1, 5)
-                .map(this::measureLagAfterBacklog)
-                .sorted()
-                .toArray();
-
-        assertThat(lags[2]).isLessThanOrEqualTo(4);
-        assertThat(lags[4]).isLessThan(10);
-    }
-
-    private long measureLagAfterBacklog(long seed) {
-        nextSequence = 0;
-        fetchedBytes = 0;
+    /**
+     * Liars with three recipients become suspected, and the link budget then keeps the backlog shorter. Those that omit only the
+     * lagging validator stay unsuspected.
+     */
+    @CartesianTest
+    void validatorThatEveryCheckpointNeedsFetchesEachUnitAboutOnce(
+            @LongRangeSource(from = 1, to = 5, closed = true) long seed,
+            @CartesianTest.Values(booleans = {false, true}) boolean omitsOnlyLaggingValidator) {
+        Fault lie = Fault.createLie(
+                0,
+                Fault.NO_END_SECONDS,
+                FaultAction.WITHHOLD,
+                IntStream.range(0, LIAR_COUNT).boxed().toList(),
+                2);
         ScriptedCluster cluster = createCluster(
-                seed,
-                List.of(Fault.createLie(
-                        0,
-                        Fault.NO_END_SECONDS,
-                        FaultAction.WITHHOLD,
-                        IntStream.range(0, LIAR_COUNT).boxed().toList(),
-                        2)));
+                seed, List.of(omitsOnlyLaggingValidator ? lie.withRecipients(LAGGING_INDEX - LIAR_COUNT, true) : lie));
         cluster.dropDeliveries(delivery -> isWithheldUnit(delivery) || delivery.message() instanceof BlockReply);
         runLoad(cluster, 1500);
-        assertThat(computeLagRounds(cluster)).isGreaterThan(10);
+        assertThat(computeLagRounds(cluster)).isGreaterThan(omitsOnlyLaggingValidator ? 10 : 4);
 
         cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockReply);
         runLoad(cluster, 1500);
 
+        assertThat(computeLagRounds(cluster)).isLessThanOrEqualTo(4);
         assertThat(fetchedBytes).isLessThan(3000L * BYTES_PER_MILLISECOND / 3);
-        return computeLagRounds(cluster);
     }
 
     /** After a restart, a quorum of each round has arrived, but not the units of the peers that connected later. */

@@ -9,6 +9,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.nauset.consensus.maintenance.MaintenanceCheck;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.RoundWait;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.validator.api.ServiceStatus;
@@ -68,6 +69,14 @@ public final class ConsensusMetrics {
                     current -> current.phase() == phase ? 1 : 0,
                     "phase",
                     phase.name().toLowerCase(Locale.ROOT));
+        }
+        for (RoundWait reason : RoundWait.values()) {
+            metrics.addCounter(
+                    "round_wait_seconds",
+                    "Time in this epoch for which the next own unit has waited, by reason.",
+                    () -> status.get().core().roundWaitMillis().getOrDefault(reason, 0L) / 1000.0,
+                    "reason",
+                    reason.name().toLowerCase(Locale.ROOT));
         }
         addGauge("last_signed_round", "The round of the newest own unit.", CoreStatus::lastSignedRound);
         addGauge("quorum_round", "The highest round with units from a quorum.", CoreStatus::quorumRound);

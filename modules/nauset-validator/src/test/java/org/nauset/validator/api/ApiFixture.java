@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -305,7 +306,8 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 0,
-                List.of());
+                List.of(),
+                Map.of());
         return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, isDiskFull);
     }
 }

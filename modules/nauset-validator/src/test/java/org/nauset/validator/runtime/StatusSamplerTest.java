@@ -6,6 +6,7 @@ import static org.nauset.validator.runtime.StatusSampler.SAMPLE_INTERVAL_NANOS;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Assertions;
@@ -53,7 +54,8 @@ class StatusSamplerTest {
             0,
             0,
             0,
-            List.of());
+            List.of(),
+            Map.of());
 
     private static final EpochStatus EPOCH_STATUS =
             new EpochStatus(SampleChange.EPOCH, EpochStatus.Role.VOTING, ChangeState.INITIAL, false, false);

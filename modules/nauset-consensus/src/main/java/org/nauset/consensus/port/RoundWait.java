@@ -1,0 +1,19 @@
+package org.nauset.consensus.port;
+
+/** What the next own unit waits for. */
+public enum RoundWait {
+    /** A quorum of admitted units. */
+    UNITS,
+    /** Admitted units that are not linkable yet, or whose creators are proven faulty. */
+    PARENTS,
+    /** The round interval, or the idle one. */
+    INTERVAL,
+    /** A longer interval, because signatures await their checks. */
+    CHECKS,
+    /** A longer interval, because decided blocks await their checkpoints. */
+    CHECKPOINTS,
+    /** A limit on signatures, batches, uncertified heights or disk space, or the permission to sign. */
+    PAUSE,
+    /** The fsync of the previous own unit. */
+    SYNC
+}

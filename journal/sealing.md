@@ -22,7 +22,7 @@ RFC 9180's first ciphertext; Java and TypeScript matched them at the first run. 
 
 The design drew each nonce from `SecureRandom`. The JDK's default generator has a process-wide lock, and a generator per gateway would repeat its output after the restore of a memory
 snapshot, under a content key that is restored too. The nonce is therefore the first 12 bytes of SHA-256 over a random secret of the key block, a counter and the plaintext. It needs no lock, and
-a restored process repeats a nonce only for the same plaintext. The hash is most of the 32 to 37 µs for 32,000 bytes, of which opening takes 8 to 11. The other generators were not timed.
+a restored process repeats a nonce only for the same plaintext. Sealing 32,000 bytes takes 32 to 37 µs, against 8 to 11 µs for opening, which has no such hash. The other generators were not timed.
 
 ## Learning of keys
 
@@ -41,7 +41,8 @@ The first version had three faults, which a second reading found:
 - `--retire-previous` published a staged key from the stolen keyring. It now needs `--public-key` if there is one.
 
 The first repair waited for a new block, as a refusal does. On four idle validators that made the HTTP gateway's first sealed payment take 1,233 ms, against a median of 151 ms, sealed or not.
-It now takes a quorum's directory replies. A refusal still waits for a block: otherwise a payment right after `publish-key` could get a 400, which no caller repeats.
+It now takes a quorum's directory replies, and 220 to 321 ms in three starts. Their medians over 15 payments were 197 to 205 ms sealed and 153 to 196 ms public, on a busy machine; that difference is unexplained.
+A refusal still waits for a block: otherwise a payment right after `publish-key` could get a 400, which no caller repeats.
 
 `publish-key` first waited for the validator's acceptance, which is only reported on request. It timed out on every real cluster, because it was landed before its tests. It now relies on the directory alone.
 

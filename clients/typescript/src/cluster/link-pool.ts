@@ -1,5 +1,5 @@
 /** Keeps connections to the home validator and to random others of the newest committee. */
-import { Notifier, createScope, runWithTimeout, startInterval } from "../clock.js";
+import { createScope, runWithTimeout, startInterval } from "../clock.js";
 import type { ClientError } from "../errors.js";
 import type { Channel } from "../transport/channel.js";
 import type { CommitteeMember } from "../wire/epoch.js";
@@ -21,8 +21,6 @@ export interface Link {
   readonly channel: Channel;
   /** Aborted when the link closes. */
   readonly signal: AbortSignal;
-  /** Of the latest probe. */
-  roundTripMillis: number;
 }
 
 export interface LinkPolicy {
@@ -45,8 +43,6 @@ interface Connection {
 }
 
 export class LinkPool {
-  /** Notified when a link opens. */
-  readonly notifier = new Notifier();
   private readonly claims = new Claims();
   private readonly connections = new Map<number, Connection>();
   private readonly backoffs = new Map<number, { delayMillis: number; endMillis: number }>();
@@ -93,6 +89,13 @@ export class LinkPool {
     }
   }
 
+  /** Closes the link in favor of a validator that has none. */
+  replaceLink(link: Link): void {
+    const delayMillis = MAX_RECONNECT_DELAY_MILLIS;
+    this.backoffs.set(link.validatorIndex, { delayMillis, endMillis: this.cluster.clock.getMillis() + delayMillis });
+    this.closeConnection(this.connections.get(link.validatorIndex)!);
+  }
+
   /** Runs task with a timeout. If it fails, closes the link and returns undefined. */
   async callLink<Result>(link: Link, task: (signal: AbortSignal) => Promise<Result>): Promise<Result | undefined> {
     try {
@@ -116,7 +119,6 @@ export class LinkPool {
       connection.probeMillis = startMillis;
       void this.callLink(link, async (signal) => {
         await this.cluster.fetchEpochs(link.channel, signal);
-        link.roundTripMillis = this.cluster.clock.getMillis() - startMillis;
         connection.isProbing = false;
       });
     }
@@ -167,12 +169,8 @@ export class LinkPool {
     try {
       const link = await runWithTimeout(cluster.clock, HANDSHAKE_TIMEOUT_MILLIS, scope.signal, async () => {
         const channel = await cluster.openChannel(member, scope.signal);
-        // The first call includes the channel's own handshake, so only the second measures the round trip.
         await cluster.fetchEpochs(channel, scope.signal);
-        const probeMillis = cluster.clock.getMillis();
-        await cluster.fetchEpochs(channel, scope.signal);
-        const roundTripMillis = cluster.clock.getMillis() - probeMillis;
-        return { validatorIndex: member.memberIndex, channel, signal: scope.signal, roundTripMillis };
+        return { validatorIndex: member.memberIndex, channel, signal: scope.signal };
       });
       scope.signal.throwIfAborted();
       connection.link = link;
@@ -183,7 +181,6 @@ export class LinkPool {
       return;
     }
     this.policy.handleOpenedLink(connection.link);
-    this.notifier.notifyAll();
   }
 
   private failConnection(connection: Connection, error: unknown): void {

@@ -3,9 +3,9 @@ import { Notifier, createScope } from "../clock.js";
 import { Cluster, type ClusterOptions } from "../cluster/cluster.js";
 import { createCursorQuery } from "../cluster/cursor-query.js";
 import type { DiscoveredCursor } from "../cluster/cursor.js";
-import { LinkPool } from "../cluster/link-pool.js";
 import { queryCommitteeWithRetries } from "../cluster/quorum.js";
 import { ClientError, RefusalError, RevokedError } from "../errors.js";
+import { Router } from "../routing/router.js";
 import type { Credentials } from "../wire/credentials.js";
 import { V4_PROTOCOL_VERSION } from "../wire/encoding.js";
 import { EntryKind, usesGatewaySequence } from "../wire/entry.js";
@@ -18,12 +18,10 @@ import {
   type OutcomeStatus,
   decideStatus,
 } from "./instruction.js";
-import { Outbox } from "./outbox.js";
+import { Outbox, computeCost } from "./outbox.js";
 import { InstructionPreparer } from "./preparer.js";
-import { ReceiptStreams } from "./receipt-streams.js";
 import { decodeRecord, encodeRecord } from "./record.js";
 import { copyInstruction } from "./request.js";
-import { Router } from "./router.js";
 import { SequenceAllocator } from "./sequences.js";
 
 const MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -48,6 +46,7 @@ export interface GatewayStatistics {
 
 interface OpenInstruction {
   instruction: NumberedInstruction;
+  arrivalMillis: number;
   resolve(outcome: Outcome): void;
   reject(error: ClientError): void;
 }
@@ -59,11 +58,11 @@ export class Gateway {
   private readonly capacityNotifier = new Notifier();
   private readonly openInstructions = new Map<bigint, OpenInstruction>();
   private readonly sequences: SequenceAllocator | undefined;
-  private readonly pool: LinkPool;
   private readonly preparer: InstructionPreparer;
   private readonly outbox: Outbox;
-  private readonly receiptStreams: ReceiptStreams;
   private readonly router: Router;
+  /** Shared by all callers of waitForCapacity. */
+  private capacity: Promise<void> | undefined;
   private inFlightCount = 0;
   private inFlightBytes = 0;
   private refusedCount = 0;
@@ -77,35 +76,29 @@ export class Gateway {
   ) {
     const { signal } = this.scope;
     this.sequences = cursor && new SequenceAllocator(cursor);
-    this.pool = new LinkPool(
-      cluster,
-      {
-        getTargetCount: () => 3 + this.router.countDemotedLinks(),
-        getOpenIntervalMillis: () => 250,
-        handleOpenedLink: (link) => this.router.handleOpenedLink(link),
-        handleProvenError: (error) => this.terminate(error),
-      },
-      signal,
-    );
     const fromOrdinal = resumed.reduce(
       (min, { minOrdinal }) => (minOrdinal < min ? minOrdinal : min),
       cursor?.provenOrdinal ?? resumed[0]!.minOrdinal,
     );
-    this.preparer = new InstructionPreparer(cluster, this.pool, signal);
     this.outbox = new Outbox(cluster);
-    this.receiptStreams = new ReceiptStreams(cluster, this.pool, fromOrdinal, (receipts) =>
-      this.applyReceipts(receipts),
-    );
-    this.router = new Router(cluster, this.pool, this.outbox, this.receiptStreams, signal);
+    const client = {
+      handleReceipts: (receipts: Receipt[]) => this.applyReceipts(receipts),
+      handleProvenError: (error: ClientError) => this.terminate(error),
+      describeAccepted: () => this.describeAccepted(),
+    };
+    this.router = new Router(cluster, this.outbox, fromOrdinal, client, signal);
+    this.preparer = new InstructionPreparer(cluster, this.router.pool, signal);
     const outcomes = new Map<NumberedInstruction, Promise<Outcome>>();
     for (const instruction of resumed.toSorted((left, right) => Number(left.sequence - right.sequence))) {
       this.sequences?.markTaken(instruction.sequence);
-      const outcome = this.countInFlight(instruction.payload.length, () => this.waitForOutcome(instruction, undefined));
+      const outcome = this.countInFlight(instruction.payload.length, () =>
+        this.waitForOutcome(instruction, cluster.clock.getMillis(), undefined),
+      );
       outcome.catch(() => {}); // The application may await the outcomes one after another.
       outcomes.set(instruction, outcome);
     }
     this.resumedOutcomes = resumed.map((instruction) => outcomes.get(instruction)!);
-    this.pool.start();
+    this.router.pool.start();
   }
 
   /** Asks a quorum for the gateway's next sequence number. Use a key in one process at a time. */
@@ -156,7 +149,7 @@ export class Gateway {
     }
     const request = copyInstruction(instruction);
     const { saveRecord } = instruction;
-    if (!this.hasCapacity()) {
+    if (!this.isBelowMemoryLimits()) {
       this.refusedCount++;
       const message = `the gateway has inFlightCount=${this.inFlightCount} and inFlightBytes=${this.inFlightBytes}`;
       throw new ClientError("OVERLOADED", message, { cause: this.getLastError() });
@@ -164,23 +157,36 @@ export class Gateway {
     return this.countInFlight(request.payload.length, async () => {
       const prepared = await this.preparer.prepareInstruction(request);
       signal.throwIfAborted();
-      const { nextOrdinal } = this.receiptStreams;
-      const minOrdinal = nextOrdinal > cursor.provenOrdinal ? nextOrdinal : cursor.provenOrdinal;
-      return this.waitForOutcome(
-        Object.assign(prepared, { sequence: sequences.assignSequence(), minOrdinal }),
-        saveRecord,
+      const arrivalMillis = this.cluster.clock.getMillis();
+      return new Promise((resolve, reject) =>
+        this.router.queueInstruction({
+          cost: computeCost(prepared.payload.length),
+          arrivalMillis,
+          accept: () => {
+            const { nextOrdinal } = this.router.receiptStreams;
+            const minOrdinal = nextOrdinal > cursor.provenOrdinal ? nextOrdinal : cursor.provenOrdinal;
+            const numbered = Object.assign(prepared, { sequence: sequences.assignSequence(), minOrdinal });
+            resolve(this.waitForOutcome(numbered, arrivalMillis, saveRecord));
+          },
+          refuse: (error) => {
+            this.refusedCount += Number(error.code === "OVERLOADED");
+            reject(error);
+          },
+        }),
       );
     });
   }
 
-  /** Resolves when submit would accept an instruction. */
+  /** Resolves when the gateway has room for an instruction. A bulk sender that waits for it is seldom refused. */
   waitForCapacity(): Promise<void> {
-    return this.capacityNotifier.waitUntil(() => this.hasCapacity(), this.scope.signal);
+    return (this.capacity ??= this.capacityNotifier
+      .waitUntil(() => this.hasCapacity(), this.scope.signal)
+      .finally(() => (this.capacity = undefined)));
   }
 
   /** The newest failure or refusal since the last receipt. It explains a delay, but may be one validator's lie. */
   getLastError(): Error | undefined {
-    return this.pool.getLastError();
+    return this.router.pool.getLastError();
   }
 
   getStatistics(): GatewayStatistics {
@@ -188,8 +194,8 @@ export class Gateway {
     return {
       inFlightCount,
       refusedCount,
-      resentEnvelopeCount: this.router.resentCount,
-      linkCount: this.pool.listLinks().length,
+      resentEnvelopeCount: this.router.sentEnvelopes.resentCount,
+      linkCount: this.router.pool.listLinks().length,
     };
   }
 
@@ -204,8 +210,24 @@ export class Gateway {
   }
 
   private hasCapacity(): boolean {
-    const maxCount = Math.min(this.maxInFlightCount, this.cluster.committee.parameters.sequence_window);
-    return this.inFlightCount < maxCount && this.inFlightBytes < MAX_IN_FLIGHT_BYTES;
+    return (
+      this.isBelowMemoryLimits() &&
+      this.inFlightCount < this.router.load.computeAcceptedLimit(this.cluster.clock.getMillis())
+    );
+  }
+
+  private isBelowMemoryLimits(): boolean {
+    return this.inFlightCount < this.maxInFlightCount && this.inFlightBytes < MAX_IN_FLIGHT_BYTES;
+  }
+
+  private describeAccepted() {
+    const [oldest] = this.openInstructions.values();
+    const span = oldest && this.sequences ? Number(this.sequences.findNextSequence() - oldest.instruction.sequence) : 0;
+    return {
+      count: this.openInstructions.size,
+      oldestArrivalMillis: oldest?.arrivalMillis ?? Infinity,
+      freeSequenceCount: this.cluster.committee.parameters.sequence_window - span,
+    };
   }
 
   private async countInFlight(sizeBytes: number, task: () => Promise<Outcome>): Promise<Outcome> {
@@ -220,24 +242,31 @@ export class Gateway {
     }
   }
 
-  private waitForOutcome(instruction: NumberedInstruction, saveRecord: Instruction["saveRecord"]): Promise<Outcome> {
+  private waitForOutcome(
+    instruction: NumberedInstruction,
+    arrivalMillis: number,
+    saveRecord: Instruction["saveRecord"],
+  ): Promise<Outcome> {
     const { sequence } = instruction;
     const outcome = new Promise<Outcome>((resolve, reject) =>
-      this.openInstructions.set(sequence, { instruction, resolve, reject }),
+      this.openInstructions.set(sequence, { instruction, arrivalMillis, resolve, reject }),
     );
+    if (saveRecord === undefined) {
+      this.outbox.addInstruction(instruction);
+      return outcome;
+    }
     const queueInstruction = () => {
       if (this.openInstructions.has(sequence)) {
         this.outbox.addInstruction(instruction);
-        this.router.scheduleSending();
+        this.router.handleChange();
       }
     };
-    if (saveRecord === undefined) {
-      queueInstruction();
-      return outcome;
-    }
-    const saved = (async () => saveRecord(encodeRecord(this.cluster, instruction)))().then(queueInstruction, (cause) =>
-      this.terminate(new ClientError("CLOSED", `saveRecord failed for sequence=${sequence}`, { cause })),
-    );
+    this.outbox.reserveInstruction(instruction);
+    const saved = Promise.resolve(encodeRecord(this.cluster, instruction))
+      .then(saveRecord)
+      .then(queueInstruction, (cause) =>
+        this.terminate(new ClientError("CLOSED", `saveRecord failed for sequence=${sequence}`, { cause })),
+      );
     // An application that deletes the record after the outcome must not overtake its own write.
     return Promise.allSettled([saved, outcome]).then(() => outcome);
   }

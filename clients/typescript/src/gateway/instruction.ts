@@ -21,7 +21,7 @@ export interface Instruction {
 }
 
 /** With any status but "final", the instruction is not in the order and never will be. */
-export type OutcomeStatus = "final" | "expired" | "undeliverable" | "cancelled" | "conflict" | "revoked";
+export type OutcomeStatus = "final" | "expired" | "undeliverable" | "conflict" | "revoked";
 
 export interface Outcome {
   status: OutcomeStatus;
@@ -52,7 +52,7 @@ export function decideStatus(instruction: NumberedInstruction, receipt: Receipt)
     case EntryKind.UNDELIVERABLE:
       return "undeliverable";
     case EntryKind.CANCELLATION:
-      return receipt.payloadDigest.equals(EXPIRY_PAYLOAD_DIGEST) ? "expired" : "cancelled";
+      return receipt.payloadDigest.equals(EXPIRY_PAYLOAD_DIGEST) ? "expired" : "conflict";
     default:
       return receipt.payloadDigest.equals(instruction.payloadDigest) && hasSameAddressing(instruction, receipt)
         ? "final"

@@ -84,7 +84,15 @@ export class InstructionPreparer {
   private resolveRecipients(recipients: (string | number)[]): number[] {
     const { members, epoch } = this.cluster.committee;
     const indexes = recipients.map((recipient) => {
-      const member = members.find(({ name, memberIndex }) => recipient === name || recipient === memberIndex);
+      const [member, namesake] = members.filter(
+        ({ name, memberIndex }) => recipient === name || recipient === memberIndex,
+      );
+      if (namesake !== undefined) {
+        throw new ClientError(
+          "MALFORMED",
+          `recipient=${JSON.stringify(recipient)} names several members; expected an index`,
+        );
+      }
       if (member === undefined) {
         throw new ClientError(
           "UNKNOWN_RECIPIENT",

@@ -1,10 +1,10 @@
 /** Seals one gateway's payloads. Seeds stay in memory, and are discarded once their key block exists. */
-import { type KeyObject, hash, randomBytes } from "node:crypto";
+import { type KeyObject, randomBytes } from "node:crypto";
 import type { Clock } from "../clock.js";
 import { ClientError } from "../errors.js";
 import { LruCache } from "../lru-cache.js";
 import type { KeyDirectory } from "../wire/directory.js";
-import { encodeInteger } from "../wire/encoding.js";
+import { computeHash, encodeInteger } from "../wire/encoding.js";
 import {
   NONCE_BYTES,
   SEED_BYTES,
@@ -70,7 +70,7 @@ export class PayloadSealer {
     const useIndex = encodeInteger(cached.useCount++, 4);
     const { keyBlock, contentKey, nonceSecret } = await cached.keys;
     // With the plaintext as an input, even a restored snapshot of the process repeats no nonce for another plaintext.
-    const nonce = hash("sha256", Buffer.concat([nonceSecret, useIndex, plaintext]), "buffer").subarray(0, NONCE_BYTES);
+    const nonce = computeHash("nonce", nonceSecret, useIndex, plaintext).subarray(0, NONCE_BYTES);
     return { payload: encryptPayload(keyBlock, contentKey, nonce, plaintext), directoryVersion };
   }
 }

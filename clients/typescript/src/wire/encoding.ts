@@ -47,7 +47,8 @@ export function encodeTag(name: string): Buffer {
 }
 
 export function computeHash(name: string, ...parts: Uint8Array[]): Buffer {
-  return hash("sha256", Buffer.concat([encodeTag(name), ...parts]), "buffer");
+  // A digest that Node returns as a Buffer has its own allocation, which costs as much as the hash.
+  return Buffer.from(hash("sha256", Buffer.concat([encodeTag(name), ...parts]), "binary"), "binary");
 }
 
 export function createSignedMessage(clusterId: Buffer, name: string, ...parts: Uint8Array[]): Buffer {

@@ -24,8 +24,6 @@ export interface EncodedInstruction {
 }
 
 export interface EnvelopeContent {
-  /** INSTRUCTION by default. */
-  kind?: EntryKind.INSTRUCTION | EntryKind.CANCELLATION;
   isOrdered: boolean;
   previousLink?: Buffer;
   firstSequence: bigint;
@@ -55,11 +53,11 @@ export function isWithinLimits(instruction: EncodedInstruction, parameters: Inte
 export function signEnvelope(
   credentials: Credentials,
   clusterId: Buffer,
-  { kind = EntryKind.INSTRUCTION, isOrdered, previousLink = ZERO_DIGEST, firstSequence, instructions }: EnvelopeContent,
+  { isOrdered, previousLink = ZERO_DIGEST, firstSequence, instructions }: EnvelopeContent,
   protocolVersion = V4_PROTOCOL_VERSION,
 ): { encoded: Buffer; lastLink: Buffer } {
   const isV4 = protocolVersion >= V4_PROTOCOL_VERSION;
-  const kindAndFlag = Buffer.from([kind, Number(isOrdered)]);
+  const kindAndFlag = Buffer.from([EntryKind.INSTRUCTION, Number(isOrdered)]);
   const parts = isV4 ? [V4_PREFIX, kindAndFlag, credentials.clientId, NO_SESSION] : [kindAndFlag, credentials.clientId];
   parts.push(previousLink, encodeLong(firstSequence), encodeInteger(instructions.length, 4));
   let link = previousLink;

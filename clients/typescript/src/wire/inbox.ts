@@ -4,7 +4,7 @@ import { verifyCheckpoint } from "./checkpoint.js";
 import { ByteReader, DIGEST_BYTES, VerificationError, computeHash, encodeInteger, encodeLong } from "./encoding.js";
 import { EntryCollector } from "./entry.js";
 import type { Genesis } from "./genesis.js";
-import { computePathRoot } from "./merkle.js";
+import { PathVerifier } from "./merkle.js";
 
 export interface InboxHeadProof {
   checkpoint: Buffer;
@@ -32,7 +32,7 @@ export function verifyInboxHead(genesis: Genesis, memberIndex: number, proof: In
   const digest = computeHash("inbox", encodeInteger(memberIndex, 2), encodeLong(endIndex), proof.entriesDigest);
   if (
     proof.entriesDigest.length !== DIGEST_BYTES ||
-    !computePathRoot(digest, proof.headIndex, proof.headCount, proof.merklePath).equals(header.inboxRoot)
+    !new PathVerifier(header.inboxRoot, proof.headCount).isValidPath(digest, proof.headIndex, proof.merklePath)
   ) {
     throw new VerificationError(`the block at height=${header.height} lacks this head of memberIndex=${memberIndex}`);
   }

@@ -1,5 +1,5 @@
 /** The binary hash tree of entries and of inbox heads. */
-import { ByteReader, DIGEST_BYTES, VerificationError, ZERO_DIGEST, computeHash } from "./encoding.js";
+import { DIGEST_BYTES, ZERO_DIGEST, computeHash } from "./encoding.js";
 
 export function computeRoot(level: Buffer[]): Buffer {
   if (level.length <= 1) {
@@ -12,20 +12,55 @@ export function computeRoot(level: Buffer[]): Buffer {
   return computeRoot(parents);
 }
 
-/** Returns the root of a tree of leafCount leaves in which merklePath starts at leafDigest. */
-export function computePathRoot(leafDigest: Buffer, leafIndex: number, leafCount: number, merklePath: Buffer): Buffer {
-  if (leafIndex < 0 || leafIndex >= leafCount) {
-    throw new VerificationError(`leafIndex=${leafIndex}; expected 0 to below leafCount=${leafCount}`);
-  }
-  const path = new ByteReader(merklePath);
-  let digest = leafDigest;
-  for (let index = leafIndex, count = leafCount; count > 1; index >>>= 1, count = Math.ceil(count / 2)) {
-    if (index % 2 === 1) {
-      digest = computeHash("node", path.readFixedBytes(DIGEST_BYTES), digest);
-    } else if (index + 1 < count) {
-      digest = computeHash("node", digest, path.readFixedBytes(DIGEST_BYTES));
+interface PathNode {
+  index: number;
+  digest: Buffer;
+  /** The siblings from this node upward. */
+  remainingPath: Buffer;
+}
+
+/** Verifies paths of one tree. A path that joins the previous valid one needs no hash above that node. */
+export class PathVerifier {
+  /** By level, from the leaves upward. */
+  private readonly validNodes: PathNode[] = [];
+
+  constructor(
+    private readonly root: Buffer,
+    private readonly leafCount: number,
+  ) {}
+
+  isValidPath(leafDigest: Buffer, leafIndex: number, merklePath: Buffer): boolean {
+    if (leafIndex < 0 || leafIndex >= this.leafCount) {
+      return false;
     }
+    const nodes: PathNode[] = [];
+    let node: PathNode = { index: leafIndex, digest: leafDigest, remainingPath: merklePath };
+    for (let count = this.leafCount; !isSameNode(node, this.validNodes[nodes.length]); count = Math.ceil(count / 2)) {
+      nodes.push(node);
+      if (count === 1) {
+        if (node.remainingPath.length > 0 || !node.digest.equals(this.root)) {
+          return false;
+        }
+        break;
+      }
+      let { index, digest, remainingPath } = node;
+      if (index % 2 === 1 || index + 1 < count) {
+        if (remainingPath.length < DIGEST_BYTES) {
+          return false;
+        }
+        const sibling = remainingPath.subarray(0, DIGEST_BYTES);
+        digest = index % 2 === 1 ? computeHash("node", sibling, digest) : computeHash("node", digest, sibling);
+        remainingPath = remainingPath.subarray(DIGEST_BYTES);
+      }
+      node = { index: index >>> 1, digest, remainingPath };
+    }
+    this.validNodes.splice(0, nodes.length, ...nodes);
+    return true;
   }
-  path.checkEnd();
-  return digest;
+}
+
+function isSameNode(node: PathNode, other: PathNode | undefined): boolean {
+  return (
+    node.index === other?.index && node.digest.equals(other.digest) && node.remainingPath.equals(other.remainingPath)
+  );
 }

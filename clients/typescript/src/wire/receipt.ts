@@ -3,7 +3,7 @@ import { type BlockHeader, verifyCheckpoint } from "./checkpoint.js";
 import { VerificationError, computeHash } from "./encoding.js";
 import { type Leaf, decodeLeaf } from "./entry.js";
 import type { Genesis } from "./genesis.js";
-import { computePathRoot } from "./merkle.js";
+import { PathVerifier } from "./merkle.js";
 
 const MAX_BATCH_RECEIPTS = 1024;
 
@@ -29,7 +29,8 @@ export function verifyReceipts(genesis: Genesis, { checkpoint, proofs }: Receipt
     throw new VerificationError(`proofCount=${proofs.length}; expected 1 to ${MAX_BATCH_RECEIPTS}`);
   }
   const header = verifyCheckpoint(genesis, checkpoint);
-  return proofs.map((proof) => Object.assign(verifyProof(header, proof), { header, checkpoint, proof }));
+  const verifier = new PathVerifier(header.entryRoot, header.entryCount);
+  return proofs.map((proof) => Object.assign(verifyProof(header, verifier, proof), { header, checkpoint, proof }));
 }
 
 /** Verifies a batch of a WatchReceipts stream, which must continue the gateway's receipts at fromOrdinal. */
@@ -50,11 +51,10 @@ export function verifyGatewayReceipts(
   return receipts;
 }
 
-function verifyProof(header: BlockHeader, proof: LeafProof): Leaf {
+function verifyProof(header: BlockHeader, verifier: PathVerifier, proof: LeafProof): Leaf {
   const leaf = decodeLeaf(proof.leaf);
   const leafIndex = Number(leaf.position - header.firstPosition);
-  const root = computePathRoot(computeHash("leaf", proof.leaf), leafIndex, header.entryCount, proof.merklePath);
-  if (!root.equals(header.entryRoot)) {
+  if (!verifier.isValidPath(computeHash("leaf", proof.leaf), leafIndex, proof.merklePath)) {
     throw new VerificationError(
       `the entry at position=${leaf.position} is not in the block at height=${header.height}`,
     );

@@ -1,6 +1,6 @@
 /** A ValidatorConnection at a running test cluster. */
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer as createHttpServer } from "node:http";
@@ -8,12 +8,18 @@ import { type AddressInfo, type Socket, connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
-import { promisify } from "node:util";
 import { ConflictError, Credentials, RevokedError, ValidatorConnection, VerificationError } from "../../src/index.js";
 import { SYSTEM_CLOCK } from "../../src/clock.js";
 import { SYSTEM_ENVIRONMENT } from "../../src/cluster/cluster.js";
 import { GrpcChannel } from "../../src/transport/grpc-channel.js";
-import { command, directory, gatewayCredentials, genesis, readerCredentials } from "../support/real-cluster.js";
+import {
+  command,
+  directory,
+  gatewayCredentials,
+  genesis,
+  readerCredentials,
+  reconfigureCluster,
+} from "../support/real-cluster.js";
 
 const OPTIONS = { timeout: 120_000 };
 
@@ -200,12 +206,7 @@ test("finds the cursor through the address that its connection was opened with",
   await gateway.getGatewayCursor();
   assert.ok(sockets.length > 2);
   const firstEpoch = openChannel.mock.calls.at(-1)!.arguments[2];
-  const proposalFile = join(directory, "refresh.json");
-  const runAsMember = (index: number, ...words: string[]) =>
-    promisify(execFile)(command, ["reconfigure", ...words, `--config=${directory}/members/${index}/member.toml`]);
-  rmSync(proposalFile, { force: true });
-  await runAsMember(0, "propose", "--output", proposalFile);
-  await Promise.all([0, 1, 2].map((index) => runAsMember(index, "approve", proposalFile)));
+  await reconfigureCluster();
   const findLaterAddress = () =>
     openChannel.mock.calls.find(({ arguments: [, , epoch, member] }) => epoch > firstEpoch && member.memberIndex === 0)
       ?.arguments[3].clientAddress;

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { EntryReader, type Gateway, InboxReader } from "../../src/index.js";
+import { EntryReader, InboxReader } from "../../src/index.js";
 import {
   closeAfterTest,
   directory,
@@ -16,6 +16,8 @@ import {
 } from "../support/real-cluster.js";
 
 const OPTIONS = { timeout: 600_000 };
+/** Above every resend timeout. */
+const PAUSE_MILLIS = 4_000;
 const CONCURRENT_SENDER_COUNT = 50;
 
 /** Also waits until every validator is ready. */
@@ -27,7 +29,7 @@ async function listProcessIds(): Promise<number[]> {
 }
 
 /** Keeps instructions in flight, and two readers open, from before the fault until 500 have become final after it. */
-async function checkLoad(context: TestContext, injectFault: (gateway: Gateway) => unknown): Promise<void> {
+async function checkLoad(context: TestContext, injectFault: () => unknown): Promise<void> {
   const gateway = await openGateway(context);
   const { receipt: firstReceipt } = await gateway.submit({ payload: Buffer.from("start") });
   const prefix = randomUUID();
@@ -53,7 +55,7 @@ async function checkLoad(context: TestContext, injectFault: (gateway: Gateway) =
       const index = submittedCount++;
       const outcome = submitPayload(Buffer.from(`${prefix} ${index}`));
       if (index === 200) {
-        await injectFault(gateway);
+        await injectFault();
         endCount = submittedCount + 500;
       }
       await outcome;
@@ -91,12 +93,9 @@ test("pays and reads everything once when its own validator is killed", OPTIONS,
 
 test("refuses and loses nothing while no quorum runs", OPTIONS, async (context) => {
   const processIds = (await listProcessIds()).slice(0, 2);
-  await checkLoad(context, async (gateway) => {
+  await checkLoad(context, async () => {
     processIds.forEach((processId) => freezeProcess(context, processId));
-    const { resentEnvelopeCount } = gateway.getStatistics();
-    while (gateway.getStatistics().resentEnvelopeCount === resentEnvelopeCount) {
-      await sleep(50);
-    }
+    await sleep(PAUSE_MILLIS);
     processIds.forEach((processId) => process.kill(processId, "SIGCONT"));
   });
 });

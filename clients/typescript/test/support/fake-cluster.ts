@@ -22,6 +22,7 @@ export class FakeCluster {
   readonly environment: Environment;
   /** No block is made. */
   isPaused = false;
+  maxBlockEntries = Infinity;
   private lastBlockMillis = 0;
 
   constructor(
@@ -121,10 +122,12 @@ export class FakeCluster {
 
   private orderQueuedContents(): void {
     for (const validator of this.validators.filter(({ faults }) => !faults.isFrozen)) {
-      validator.queuedContents.splice(0).forEach((content) => this.ledger.orderContent(content, this.getBlockTime()));
+      while (validator.queuedContents.length > 0 && this.ledger.countPendingEntries() < this.maxBlockEntries) {
+        this.ledger.orderContent(validator.queuedContents.shift()!, this.getBlockTime());
+      }
     }
     if (
-      this.ledger.hasPendingEntries() ||
+      this.ledger.countPendingEntries() > 0 ||
       this.clock.getMillis() - this.lastBlockMillis >= IDLE_BLOCK_INTERVAL_MILLIS
     ) {
       this.addBlock();

@@ -48,15 +48,15 @@ export interface FakeBlock {
   getHeadProof(memberIndex: number): InboxHeadProof;
 }
 
-export function computePath(level: Buffer[], index: number): Buffer {
-  const siblings: Buffer[] = [];
-  for (let width = 1; width < level.length; width *= 2) {
-    const start = (Math.floor(index / width) ^ 1) * width;
-    if (start < level.length) {
-      siblings.push(computeRoot(level.slice(start, start + width)));
-    }
+/** Returns the Merkle path of each leaf. */
+export function computePaths(leaves: Buffer[]): Buffer[] {
+  if (leaves.length <= 1) {
+    return leaves.map(() => Buffer.alloc(0));
   }
-  return Buffer.concat(siblings);
+  const leftCount = 2 ** Math.ceil(Math.log2(leaves.length) - 1);
+  const halves = [leaves.slice(0, leftCount), leaves.slice(leftCount)];
+  const roots = halves.map(computeRoot);
+  return halves.flatMap((half, side) => computePaths(half).map((path) => Buffer.concat([path, roots[1 - side]!])));
 }
 
 export function createInboxChunk(block: FakeBlock, memberIndex: number): InboxChunk {
@@ -187,8 +187,8 @@ export class FakeLedger {
     this.committee = next;
   }
 
-  hasPendingEntries(): boolean {
-    return this.pendingEntries.length > 0;
+  countPendingEntries(): number {
+    return this.pendingEntries.length;
   }
 
   listEntries(height = this.blocks.length): FakeEntry[] {
@@ -229,7 +229,7 @@ export class FakeLedger {
       getHeadProof(memberIndex) {
         const headIndex = heads.findIndex((head) => head.memberIndex === memberIndex);
         const { endOrdinal, entriesDigest } = heads[headIndex]!;
-        const merklePath = computePath(headDigests, headIndex);
+        const merklePath = computePaths(headDigests)[headIndex]!;
         return {
           checkpoint: block.getCheckpoint(),
           endOrdinal: `${endOrdinal}`,

@@ -12,7 +12,8 @@ import type {
 import { computeHash } from "../../src/wire/encoding.js";
 import { usesGatewaySequence } from "../../src/wire/entry.js";
 import { isWithinLimits } from "../../src/wire/envelope.js";
-import { type EntryContent, type FakeBlock, type FakeLedger, computePath, createInboxChunk } from "./fake-ledger.js";
+import { FakeCredit } from "./fake-credit.js";
+import { type EntryContent, type FakeBlock, type FakeLedger, computePaths, createInboxChunk } from "./fake-ledger.js";
 import type { VirtualClock } from "./virtual-clock.js";
 
 export interface Faults {
@@ -47,11 +48,14 @@ export class FakeValidator {
   readonly queuedContents: EntryContent[] = [];
   readonly connections = new Set<AbortController>();
   connectionAttemptCount = 0;
+  readonly credit: FakeCredit;
 
   constructor(
     private readonly ledger: FakeLedger,
     private readonly clock: VirtualClock,
-  ) {}
+  ) {
+    this.credit = new FakeCredit(clock);
+  }
 
   setFaults(faults: Faults): void {
     this.faults = faults;
@@ -156,7 +160,13 @@ export class FakeValidator {
       finalSequences[offset >> 3]! |= 1 << (offset % 8);
     }
     const isRevoked = entries.at(-1)?.kind === EntryKind.REVOCATION;
-    return { lowestOpenSequence: `${lowestOpen}`, nextOrdinal: `${entries.length}`, isRevoked, finalSequences };
+    return {
+      lowestOpenSequence: `${lowestOpen}`,
+      nextOrdinal: `${entries.length}`,
+      isRevoked,
+      finalSequences,
+      initialCredit: this.credit.getInitialCredit(),
+    };
   }
 
   private async *streamReplies(
@@ -170,7 +180,7 @@ export class FakeValidator {
       const canSend = () => height <= this.getHeight() && !this.faults.isFrozen && !this.faults.isWithholding;
       await this.ledger.notifier.waitUntil(canSend, signal);
       const reply = this.computeStreamReply(name, request, memberIndex, this.ledger.blocks[height - 1]!);
-      for (const message of reply === undefined ? [] : this.alterReply(name, reply)) {
+      for (const message of [reply ?? []].flat().flatMap((honest) => this.alterReply(name, honest))) {
         await waitForDelay(this.clock, this.faults.messageDelayMillis ?? 0, signal);
         yield message;
       }
@@ -195,13 +205,15 @@ export class FakeValidator {
           ? createInboxChunk(block, memberIndex)
           : undefined;
       case "WatchReceipts": {
-        const digests = entries.map((entry) => computeHash("leaf", entry.leaf));
+        const paths = computePaths(entries.map((entry) => computeHash("leaf", entry.leaf)));
         const proofs = entries.flatMap(({ ordinal, leaf }, index) =>
-          (ordinal ?? -1) >= Number(request.fromOrdinal) ? [{ leaf, merklePath: computePath(digests, index) }] : [],
+          (ordinal ?? -1) >= Number(request.fromOrdinal) ? [{ leaf, merklePath: paths[index]! }] : [],
         );
-        return proofs.length > 0
-          ? { checkpoint: block.getCheckpoint(), proofs, epoch: this.ledger.committee.epoch }
-          : undefined;
+        return Array.from({ length: Math.ceil(proofs.length / 1024) }, (_value, index) => ({
+          checkpoint: block.getCheckpoint(),
+          proofs: proofs.slice(1024 * index, 1024 * (index + 1)),
+          epoch: this.ledger.committee.epoch,
+        }));
       }
     }
   }
@@ -210,12 +222,24 @@ export class FakeValidator {
     const responses: SubmitResponse[] = [];
     const notifier = new Notifier();
     const started = this.startCall("Submit", signal);
+    const sendResponse = (response: SubmitResponse) => {
+      responses.push(...this.alterReply("Submit", response));
+      notifier.notifyAll();
+    };
+    const creditStream = this.credit.openStream((credit) => sendResponse({ results: [], credit }), signal);
     const receiveRequest = async (request: SubmitRequest) => {
+      const envelopeContents = request.envelopes.map((envelope) => this.ledger.decodeEnvelope(envelope));
+      const costs = envelopeContents.map((contents) =>
+        contents.reduce((sum, { payload }) => sum + payload.length + 128, 0),
+      );
+      creditStream.checkRequest(request, costs);
       await Promise.all([started, this.waitForRoundTrip(signal)]);
-      const results = request.envelopes.flatMap((envelope) => this.receiveEnvelope(envelope));
+      const results = request.envelopes.flatMap((envelope, index) =>
+        this.receiveEnvelope(envelope, envelopeContents[index]!),
+      );
+      creditStream.receiveRequest(request, costs);
       if (results.length > 0) {
-        responses.push(...this.alterReply("Submit", { results, credit: null }));
-        notifier.notifyAll();
+        sendResponse({ results, credit: null });
       }
     };
     return {
@@ -229,15 +253,15 @@ export class FakeValidator {
         await started;
         for (;;) {
           await notifier.waitUntil(() => responses.length > 0, signal);
+          creditStream.recordResponse(responses[0]!);
           yield responses.shift()!;
         }
       })(),
     };
   }
 
-  private receiveEnvelope(envelope: Buffer): SubmitResponse["results"] {
+  private receiveEnvelope(envelope: Buffer, contents: EntryContent[]): SubmitResponse["results"] {
     const { parameters } = this.ledger.committee;
-    const contents = this.ledger.decodeEnvelope(envelope);
     this.receivedContents.push(...contents);
     const isWellFormed =
       envelope.length <= parameters.max_envelope_bytes &&

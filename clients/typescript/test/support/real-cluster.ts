@@ -1,6 +1,7 @@
 /** A running test cluster, whose directory is in NAUSET_CLUSTER_DIRECTORY, and the command in NAUSET_COMMAND. */
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { promisify } from "node:util";
@@ -54,4 +55,24 @@ export async function readUntil<Item>(
     }
   }
   return entries;
+}
+
+export function getKeyringDirectory(memberIndex: number): string {
+  return join(directory, `members/${memberIndex}/keyring`);
+}
+
+export function publishKey(memberIndex: number, ...options: string[]): Promise<string> {
+  const config = `--config=${directory}/members/${memberIndex}/member.toml`;
+  return runCommand(["member", "publish-key", config, `--keyring=${getKeyringDirectory(memberIndex)}`, ...options]);
+}
+
+/** Starts a new epoch, and waits for it. */
+export async function reconfigureCluster(...changes: string[]): Promise<void> {
+  const proposalFile = join(directory, `proposal-${randomUUID()}.json`);
+  const runAsMember = (index: number, ...words: string[]) =>
+    runCommand(["reconfigure", ...words, `--config=${directory}/members/${index}/member.toml`]);
+  const [{ epoch }] = parseJsonLines(await runAsMember(0, "status"));
+  await runAsMember(0, "propose", "--output", proposalFile, ...changes);
+  await Promise.all([0, 1, 2].map((index) => runAsMember(index, "approve", proposalFile)));
+  await runAsMember(0, "status", `--wait-for-epoch=${epoch + 1}`);
 }

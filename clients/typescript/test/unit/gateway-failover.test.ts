@@ -120,8 +120,10 @@ test("waits out the loss of all validators, and connects at a bounded rate", asy
   const gateway = await cluster.openGateway();
   const countAttempts = () => cluster.validators.reduce((sum, validator) => sum + validator.connectionAttemptCount, 0);
   const earlierAttemptCount = countAttempts();
-  cluster.setAllFaults({ isDown: true });
+  cluster.setAllFaults({ isCensoring: true });
   const outcome = gateway.submit({ payload: Buffer.from("pay A 10") });
+  await cluster.clock.advanceTime(500);
+  cluster.setAllFaults({ isDown: true });
   await cluster.clock.advanceTime(100_000);
   assert.ok(countAttempts() - earlierAttemptCount < 500, `attemptCount=${countAttempts()}`);
   assert.match(gateway.getLastError()!.message, /connection refused/);
@@ -153,19 +155,14 @@ test("follows epochs until no validator of the genesis file is left", async (con
   await submitSteadily(cluster, await cluster.openGateway({ epochProofs }), 1);
 });
 
-test("splits or cancels what exceeds the limits of a new epoch", async (context) => {
+test("uses the higher limit of a new epoch", async (context) => {
   const cluster = new FakeCluster(context);
   const gateway = await cluster.openGateway();
-  cluster.setAllFaults({ isCensoring: true });
-  const outcomes = [500, 500, 2000, 500].map((sizeBytes) => gateway.submit({ payload: Buffer.alloc(sizeBytes) }));
-  await cluster.clock.advanceTime(500);
   const { parameters } = cluster.ledger.committee;
-  cluster.ledger.startEpoch({ parameters: { ...parameters, max_payload_bytes: 600, max_envelope_bytes: 1000 } });
-  cluster.setAllFaults({});
-  assert.deepEqual(
-    (await cluster.waitForResult(Promise.all(outcomes))).map((outcome) => outcome.status),
-    ["final", "final", "cancelled", "final"],
-  );
+  cluster.ledger.startEpoch({ parameters: { ...parameters, max_payload_bytes: parameters.max_payload_bytes + 1 } });
+  await cluster.clock.advanceTime(8_000);
+  const outcome = gateway.submit({ payload: Buffer.alloc(parameters.max_payload_bytes + 1) });
+  assert.equal((await cluster.waitForResult(outcome)).status, "final");
 });
 
 test("reports PRUNED only after every validator has", async (context) => {

@@ -108,3 +108,11 @@ test("addresses a member that was added a moment ago", async (context) => {
   await cluster.publishKey(4);
   assert.equal((await cluster.waitForResult(gateway.submit({ payload, recipients: ["bank-4"] }))).status, "final");
 });
+
+test("refuses a name that two members have", async (context) => {
+  const cluster = new FakeCluster(context);
+  const { members } = cluster.ledger.committee;
+  cluster.ledger.startEpoch({ members: members.with(3, { ...members[3]!, name: "bank-1" }) });
+  const outcome = (await cluster.openGateway()).submit({ payload, recipients: ["bank-1"], isSealed: false });
+  await assert.rejects(outcome, /names several members/);
+});

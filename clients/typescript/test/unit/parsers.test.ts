@@ -1,6 +1,7 @@
 /** Fuzzes what parses a validator's bytes: a mutated message is rejected with a VerificationError, or changes nothing. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import fc from "fast-check";
 import { createScope } from "../../src/clock.js";
@@ -16,7 +17,8 @@ import { BlsPublicKey } from "../../src/wire/bls.js";
 import { createEncodedInstruction } from "../../src/wire/envelope.js";
 import { createGenesisCommittee, verifyEpochProof } from "../../src/wire/epoch.js";
 import { type InboxChunk, verifyInboxBlocks, verifyInboxHead } from "../../src/wire/inbox.js";
-import { FakeLedger, createInboxChunk } from "../support/fake-ledger.js";
+import { PathVerifier, computeRoot } from "../../src/wire/merkle.js";
+import { FakeLedger, computePaths, createInboxChunk } from "../support/fake-ledger.js";
 import { createCredentials, createGenesis, createPublication, deriveSecret, flipBit } from "../support/fixtures.js";
 
 /** FUZZ_RUNS=100000 runs longer, with a new seed. */
@@ -145,6 +147,24 @@ test("the entry stream", async () => {
       emit(block);
     }
   });
+});
+
+test("Merkle paths, whatever was verified before", () => {
+  for (const leafCount of [2, 5, 11, 16]) {
+    const leaves = Array.from({ length: leafCount }, (_value, index) => deriveSecret("leaf", index));
+    const validProofs = leaves.map((leaf, index) => ({ leaf, index, path: computePaths(leaves)[index]! }));
+    const proofs = fc.oneof(...validProofs.flatMap((proof) => [fc.constant(proof), mutateValue(proof)]));
+    const property = fc.property(fc.array(proofs, { maxLength: 30, size: "max" }), (attempts) => {
+      const verifier = new PathVerifier(computeRoot(leaves), leafCount);
+      for (const proof of attempts) {
+        assert.equal(
+          verifier.isValidPath(proof.leaf, proof.index, proof.path),
+          isDeepStrictEqual(proof, validProofs[proof.index]),
+        );
+      }
+    });
+    fc.assert(property, PARAMETERS);
+  }
 });
 
 test("directory pages", async () => {

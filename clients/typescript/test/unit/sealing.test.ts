@@ -10,6 +10,7 @@ import {
   computeKeyBlock,
   deriveContentKey,
   encryptPayload,
+  listParties,
 } from "../../src/sealing/format.js";
 import { decryptMessage, deriveKeyPair, encodePublicKey, encryptMessage } from "../../src/sealing/hpke.js";
 import { PayloadOpener } from "../../src/sealing/opener.js";
@@ -23,6 +24,7 @@ import {
   flipBit,
   formatKeyFile,
   installKey,
+  vectors,
 } from "../support/fixtures.js";
 import { VirtualClock } from "../support/virtual-clock.js";
 
@@ -73,6 +75,44 @@ test("matches the test vector of RFC 9180, appendix A.1.1", async () => {
   assert.deepEqual(await encryptMessage(publicKey, ephemeralKeyMaterial, info, message, associatedData), expected);
   assert.deepEqual(await decryptMessage(recipient, info, expected, associatedData), message);
   assert.equal(await decryptMessage(recipient, info, expected), undefined);
+});
+
+test("seals the bytes that Java seals, and opens them as Java does", async (context) => {
+  const { keys, recipients, directory_version: directoryVersion, ...expected } = vectors.sealing;
+  const { member_index: memberIndex, client_id } = vectors.gateway;
+  const [vectorClusterId, gatewayId] = [parseHex(vectors.cluster_id), parseHex(client_id)];
+  let vectorDirectory = KeyDirectory.EMPTY;
+  for (const { publication, directory_digest } of keys) {
+    vectorDirectory = vectorDirectory.addPublications(parseHex(publication));
+    assert.equal(vectorDirectory.digest.toString("hex"), directory_digest);
+  }
+  const publicKeys = listParties(memberIndex, recipients).map(
+    (index) => vectorDirectory.findKey(index, directoryVersion)!.publicKey,
+  );
+  const vectorContext = computeContext(vectorClusterId, gatewayId, recipients, directoryVersion);
+  const slots = await computeKeyBlock(vectorContext, parseHex(expected.seed), publicKeys);
+  const contentKey = deriveContentKey(vectorContext, parseHex(expected.seed));
+  const sealed = encryptPayload(slots, contentKey, parseHex(expected.nonce), Buffer.from(expected.plaintext));
+  assert.equal(sealed.toString("hex"), expected.payload);
+  assert.equal(computeHash("key-block", vectorContext, slots).toString("hex"), expected.key_block_id);
+
+  const results = [];
+  for (const { private_key } of keys) {
+    const keyringDirectory = createTemporaryDirectory(context);
+    await installKey(keyringDirectory, parseHex(private_key));
+    const opener = new PayloadOpener(vectorClusterId, Keyring.open(keyringDirectory));
+    const openPayload = (hex: string) =>
+      opener.openEntry(
+        { clientId: gatewayId, memberIndex, attributes: { recipients, directoryVersion }, payload: parseHex(hex) },
+        vectorDirectory,
+      );
+    const { status, plaintext: opened } = await openPayload(expected.payload);
+    results.push(opened?.toString() ?? status);
+    for (const hex of status === "valid" ? Object.values<string>(expected.invalid_payloads) : []) {
+      assert.equal((await openPayload(hex)).status, "invalid");
+    }
+  }
+  assert.deepEqual(results, ["key_unavailable", ...Array(3).fill(expected.plaintext), "key_unavailable"]);
 });
 
 test("every party opens what is sealed, and no other member", async (context) => {

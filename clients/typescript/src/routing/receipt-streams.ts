@@ -12,12 +12,12 @@ const STREAM_IDLE_MILLIS = 3_000;
 export class ReceiptStreams {
   private readonly streams = new Map<Link, { scope: AbortController; usedMillis: number }>();
 
-  /** @param handleReceipts gets new receipts of one block, and the link that was the first to deliver them */
+  /** @param handleReceipts gets new receipts of one block */
   constructor(
     private readonly cluster: Cluster,
     private readonly pool: LinkPool,
     public nextOrdinal: bigint,
-    private readonly handleReceipts: (receipts: Receipt[], link: Link) => void,
+    private readonly handleReceipts: (receipts: Receipt[]) => void,
   ) {}
 
   hasStream(): boolean {
@@ -57,7 +57,7 @@ export class ReceiptStreams {
           this.nextOrdinal = ordinal += BigInt(receipts.length);
           this.pool.recordProgress();
           this.watchLink(link);
-          this.handleReceipts(receipts, link);
+          this.handleReceipts(receipts);
         }
       }
       throw new Error(`the receipt stream ended before ordinal=${ordinal}`);

@@ -1,0 +1,97 @@
+/** Decides whether the gateway is in a surge or overloaded: rules 4 to 7 of docs/failover.md. */
+import { RateWindow } from "./rate-window.js";
+import type { Supply } from "./route.js";
+
+const MIN_REQUEST_COST = 2048;
+const MEAN_WINDOW_MILLIS = 20_000;
+const OVERLOAD_MILLIS = 2_000;
+/** Long enough to have asked every link, so that one offer of credit refutes a liar's claim. */
+const OVERLOAD_WAIT_MILLIS = 700;
+/** The promised latency: a backlog of more receipts than this, and older than this, is excessive. */
+const MAX_BACKLOG_MILLIS = 3_000;
+const EXCESS_MILLIS = 3_500;
+/** A longer gap between receipts is a pause, which is no evidence of overload. */
+const MAX_COUNTED_GAP_MILLIS = 500;
+const ACCEPTED_RECEIPT_MILLIS = 2_000;
+/** Keeps receipts, and so the limit's own input, from stopping. */
+const MIN_ACCEPTED_COUNT = 4;
+
+export class LoadMonitor {
+  private readonly arrivalCosts = new RateWindow(MEAN_WINDOW_MILLIS);
+  private readonly receiptCounts = new RateWindow(MAX_BACKLOG_MILLIS);
+  private overloadEndMillis = -Infinity;
+  private excess: { firstBacklogCount: number; durationMillis: number; receiptMillis: number } | undefined;
+
+  recordArrival(nowMillis: number, cost: number): void {
+    this.arrivalCosts.addAmount(nowMillis, cost);
+  }
+
+  /** @param isSlow blocks are slow or credit is scarce, which may explain a backlog without an overload */
+  recordReceipts(
+    nowMillis: number,
+    receiptCount: number,
+    backlog: { count: number; ageMillis: number },
+    isSlow: boolean,
+  ): void {
+    this.receiptCounts.addAmount(nowMillis, receiptCount);
+    if (
+      backlog.ageMillis <= MAX_BACKLOG_MILLIS ||
+      backlog.count <= this.receiptCounts.computeSum(nowMillis, MAX_BACKLOG_MILLIS)
+    ) {
+      this.excess = undefined;
+    } else if (this.excess === undefined || backlog.count < this.excess.firstBacklogCount) {
+      this.excess = { firstBacklogCount: backlog.count, durationMillis: 0, receiptMillis: nowMillis };
+    } else {
+      this.excess.durationMillis += Math.min(nowMillis - this.excess.receiptMillis, MAX_COUNTED_GAP_MILLIS);
+      this.excess.receiptMillis = nowMillis;
+      if (this.excess.durationMillis >= (isSlow ? 3 : 1) * EXCESS_MILLIS) {
+        this.overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
+      }
+    }
+  }
+
+  /**
+   * No link has credit for an instruction.
+   *
+   * @param supplies the links' current statements
+   */
+  recordWait(nowMillis: number, waitMillis: number, supplies: Supply[]): void {
+    const claimCount = supplies.filter((supply) => supply === "OVERLOADED").length;
+    const isClaimed = claimCount >= 2 && 2 * claimCount > supplies.length;
+    // Without a single claim, the wait is that of a pause which has followed the overload.
+    if ((isClaimed && waitMillis >= OVERLOAD_WAIT_MILLIS) || (claimCount > 0 && this.isOverloaded(nowMillis))) {
+      this.overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
+    }
+  }
+
+  isOverloaded(nowMillis: number): boolean {
+    return nowMillis < this.overloadEndMillis;
+  }
+
+  isSurge(nowMillis: number): boolean {
+    const meanCost = this.arrivalCosts.computeSum(nowMillis, MEAN_WINDOW_MILLIS) / (MEAN_WINDOW_MILLIS / 1_000);
+    return this.arrivalCosts.computeSum(nowMillis, 1_000) > 2 * meanCost + MIN_REQUEST_COST;
+  }
+
+  /** The most instructions that may have a number and no outcome. */
+  computeAcceptedLimit(nowMillis: number): number {
+    return this.isOverloaded(nowMillis)
+      ? this.receiptCounts.computeSum(nowMillis, ACCEPTED_RECEIPT_MILLIS) + MIN_ACCEPTED_COUNT
+      : Infinity;
+  }
+
+  computeRequestCost(nowMillis: number, waitingCost: number): number {
+    return Math.min(
+      Math.max(waitingCost, this.arrivalCosts.computeSum(nowMillis, 1_000), MIN_REQUEST_COST),
+      2 ** 31 - 1,
+    );
+  }
+
+  computeRequestIntervalMillis(nowMillis: number): number {
+    return this.isOverloaded(nowMillis) ? 250 : this.isSurge(nowMillis) ? 100 : 4;
+  }
+
+  getReceiptsPerSecond(nowMillis: number): number {
+    return this.receiptCounts.computeSum(nowMillis, 1_000);
+  }
+}

@@ -1,0 +1,170 @@
+/** One link's Submit stream, and its credit as docs/grpc-api.md defines it. */
+import { createScope } from "../clock.js";
+import type { Cluster } from "../cluster/cluster.js";
+import type { Link, LinkPool } from "../cluster/link-pool.js";
+import type { Envelope } from "../gateway/outbox.js";
+import type { ApiError, SubmitResponse, SubmitStream } from "../transport/channel.js";
+
+const GRANT_LIFETIME_MILLIS = 1_000;
+const STATEMENT_LIFETIME_MILLIS = 3_000;
+const MIN_PAUSE_MILLIS = 250;
+const MAX_PAUSE_MILLIS = 1_000;
+
+export type Supply = "STANDING" | "SCARCE" | "OVERLOADED";
+
+export interface RouteListener {
+  /** Its status or credit has changed. */
+  handleChange(): void;
+  /** Without firstSequence, the stream has failed, and any of its envelopes may be lost. */
+  handleRefusal(route: Route, firstSequence?: bigint, instructionCount?: number): void;
+}
+
+export class Route {
+  roundTripMillis = 0;
+  /** The cost of the envelopes whose last copy is here, and that are neither decided nor late. */
+  inFlightCost = 0;
+  /** When the credit last changed. */
+  creditMillis = -Infinity;
+  /** The time from the last request to its answer. */
+  grantDelayMillis = 0;
+  /** When credit was requested, until some is granted. */
+  requestMillis: number | undefined;
+  private stream: SubmitStream | undefined;
+  private sentCost = 0;
+  private limit = 0;
+  private supply: Supply | undefined;
+  private hasStatus = false;
+  private statusMillis = -Infinity;
+  private isAwaitingStatus = false;
+  private pauseMillis = 0;
+  private pauseEndMillis = -Infinity;
+
+  constructor(
+    readonly link: Link,
+    private readonly cluster: Cluster,
+    private readonly pool: LinkPool,
+    private readonly listener: RouteListener,
+  ) {}
+
+  /** Unless that has happened within minIntervalMillis. The route is not ready until the validator has answered. */
+  requestStatus(minIntervalMillis: number): void {
+    const startMillis = this.cluster.clock.getMillis();
+    if (this.isAwaitingStatus || startMillis - this.statusMillis < minIntervalMillis) {
+      return;
+    }
+    this.isAwaitingStatus = true;
+    this.statusMillis = startMillis;
+    void this.pool.callLink(this.link, async (signal) => {
+      const { initialCredit } = await this.link.channel.callUnary("GetGatewayStatus", {}, signal);
+      const nowMillis = this.cluster.clock.getMillis();
+      this.roundTripMillis = nowMillis - startMillis;
+      this.isAwaitingStatus = false;
+      this.hasStatus = true;
+      if (this.stream === undefined) {
+        this.limit = Number(initialCredit ?? Infinity);
+        this.supply = this.limit > 0 ? "STANDING" : undefined;
+        this.creditMillis = nowMillis;
+      }
+      this.listener.handleChange();
+    });
+  }
+
+  isReady(nowMillis: number): boolean {
+    return this.hasStatus && !this.isAwaitingStatus && nowMillis >= this.pauseEndMillis;
+  }
+
+  hasStandingCredit(): boolean {
+    return this.supply === "STANDING";
+  }
+
+  /** A grant holds for one request. */
+  hasGrant(nowMillis: number): boolean {
+    return !this.hasStandingCredit() && this.getCredit(nowMillis) > 0;
+  }
+
+  /** Infinity if the validator knows no credit. */
+  getCredit(nowMillis: number): number {
+    const isValid = this.hasStandingCredit() || nowMillis - this.creditMillis < GRANT_LIFETIME_MILLIS;
+    return isValid ? Math.max(0, this.limit - this.sentCost) : 0;
+  }
+
+  /** What the validator has stated recently, or while the open request waits. */
+  getStatement(nowMillis: number): Supply | undefined {
+    return this.requestMillis !== undefined || nowMillis - this.creditMillis < STATEMENT_LIFETIME_MILLIS
+      ? this.supply
+      : undefined;
+  }
+
+  /** @param requestedCost 0, unless more credit is needed */
+  sendRequest(envelopes: Envelope[], requestedCost: number, hasPriority: boolean): void {
+    if (this.stream === undefined) {
+      const scope = createScope(this.link.signal);
+      this.stream = this.link.channel.openSubmitStream(scope.signal);
+      void this.readResponses(this.stream).finally(() => scope.abort());
+    }
+    this.sentCost += envelopes.reduce((sum, envelope) => sum + envelope.cost, 0);
+    this.limit = this.hasStandingCredit() ? this.limit : 0;
+    this.requestMillis = requestedCost > 0 ? this.cluster.clock.getMillis() : undefined;
+    const creditRequest = { cost: requestedCost, hasPriority };
+    this.stream.writeRequest({ envelopes: envelopes.map((envelope) => envelope.encoded), creditRequest });
+  }
+
+  recordDelivery(): void {
+    this.pauseMillis = 0;
+  }
+
+  /** A failure leaves the link open, because a revoked gateway still gets its receipts there. */
+  private async readResponses(stream: SubmitStream): Promise<void> {
+    try {
+      for await (const response of stream.responses) {
+        this.handleResponse(response);
+      }
+      throw new Error("the validator ended the Submit stream");
+    } catch (error) {
+      if (this.link.signal.aborted) {
+        return;
+      }
+      this.pool.recordError(this.link.validatorIndex, error);
+    }
+    // Credit belongs to a stream. The next one has none until it asks.
+    this.stream = this.requestMillis = this.supply = undefined;
+    this.sentCost = this.limit = 0;
+    this.pauseRoute(0);
+    this.requestStatus(MAX_PAUSE_MILLIS);
+    this.listener.handleRefusal(this);
+  }
+
+  private handleResponse({ results, credit }: SubmitResponse): void {
+    if (credit !== null) {
+      const nowMillis = this.cluster.clock.getMillis();
+      this.limit = Number(credit.limit);
+      this.supply = credit.supply === "STANDING" || credit.supply === "OVERLOADED" ? credit.supply : "SCARCE";
+      this.creditMillis = nowMillis;
+      if (this.limit > this.sentCost) {
+        this.grantDelayMillis = nowMillis - (this.requestMillis ?? nowMillis);
+        this.requestMillis = undefined;
+      }
+      this.listener.handleChange();
+    }
+    for (const { error, firstSequence, payloadCount } of results) {
+      if (error !== null) {
+        this.recordRefusal(error);
+        this.listener.handleRefusal(this, BigInt(firstSequence), payloadCount);
+      }
+    }
+  }
+
+  private recordRefusal({ code, message, retryDelayMillis }: ApiError): void {
+    if (this.cluster.clock.getMillis() >= this.pauseEndMillis) {
+      this.pool.recordError(this.link.validatorIndex, new Error(`${code}: ${JSON.stringify(message.slice(0, 500))}`));
+      this.pauseRoute(retryDelayMillis);
+    }
+  }
+
+  private pauseRoute(retryDelayMillis: number): void {
+    this.pauseMillis = Math.min(Math.max(2 * this.pauseMillis, MIN_PAUSE_MILLIS, retryDelayMillis), MAX_PAUSE_MILLIS);
+    this.pauseEndMillis = this.cluster.clock.getMillis() + this.cluster.addJitter(this.pauseMillis);
+    // A new epoch may explain it.
+    this.pool.probeLink(this.link, 2 * MAX_PAUSE_MILLIS);
+  }
+}

@@ -27,6 +27,13 @@ export class Claims {
     }
   }
 
+  /** The validator has accepted the key, so it was only behind. */
+  recordAuthentication(validatorIndex: number): void {
+    if (this.claimsByValidator.get(validatorIndex)?.code === "NOT_ENROLLED") {
+      this.claimsByValidator.delete(validatorIndex);
+    }
+  }
+
   hasClaim(validatorIndex: number): boolean {
     return this.claimsByValidator.has(validatorIndex);
   }

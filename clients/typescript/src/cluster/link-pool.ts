@@ -180,6 +180,7 @@ export class LinkPool {
       }
       return;
     }
+    this.claims.recordAuthentication(member.memberIndex);
     this.policy.handleOpenedLink(connection.link);
   }
 

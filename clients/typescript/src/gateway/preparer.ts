@@ -1,9 +1,9 @@
 /** Checks, addresses and seals an instruction. Every error arises here before a number or signature exists. */
-import { startInterval } from "../clock.js";
+import { TimeoutError, runWithTimeout, startInterval } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
 import { DirectoryCache } from "../cluster/directory-cache.js";
 import type { LinkPool } from "../cluster/link-pool.js";
-import { queryCommitteeWithRetries, waitForResults } from "../cluster/quorum.js";
+import { QUERY_TIMEOUT_MILLIS, queryCommitteeWithRetries, waitForResults } from "../cluster/quorum.js";
 import { ClientError } from "../errors.js";
 import { drawPublicRandomBytes } from "../random.js";
 import { PayloadSealer } from "../sealing/sealer.js";
@@ -22,6 +22,7 @@ export class InstructionPreparer {
   readonly directoryCache: DirectoryCache;
   private readonly sealer: PayloadSealer;
   private hasRefreshed = false;
+  private currentFetch: Promise<void> | undefined;
   private firstRefresh: Promise<void> | undefined;
   private runningRefresh: Promise<unknown> = Promise.resolve();
   private nextRefresh: Promise<void> | undefined;
@@ -61,7 +62,7 @@ export class InstructionPreparer {
     let { payload } = request;
     if (request.isSealed) {
       if (!directoryCache.isCurrent()) {
-        await directoryCache.fetchUntil(() => directoryCache.isCurrent(), this.signal);
+        await this.fetchCurrentDirectory();
       }
       const sealed = await this.sealer.sealPayload(directoryCache.directory, recipients!, payload);
       payload = sealed.payload;
@@ -79,6 +80,18 @@ export class InstructionPreparer {
       );
     }
     return instruction;
+  }
+
+  /** Shared by all waiting instructions. */
+  private fetchCurrentDirectory(): Promise<void> {
+    const { cluster, directoryCache } = this;
+    const fetchDirectory = (signal: AbortSignal) => directoryCache.fetchUntil(() => directoryCache.isCurrent(), signal);
+    return (this.currentFetch ??= runWithTimeout(cluster.clock, QUERY_TIMEOUT_MILLIS, this.signal, fetchDirectory)
+      .catch((error) => {
+        const message = `no validator supplied the current encryption keys within timeoutMillis=${QUERY_TIMEOUT_MILLIS}`;
+        throw error instanceof TimeoutError ? new ClientError("UNAVAILABLE", message) : error;
+      })
+      .finally(() => (this.currentFetch = undefined)));
   }
 
   private resolveRecipients(recipients: (string | number)[]): number[] {

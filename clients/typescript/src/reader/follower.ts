@@ -117,7 +117,7 @@ export class Follower {
   }
 
   private recordHead({ header, endIndex }: Head): void {
-    if (header.height > (this.newestHead?.header.height ?? 0n)) {
+    if (!this.signal.aborted && header.height > (this.newestHead?.header.height ?? 0n)) {
       this.newestHead = { header, endIndex };
     }
     this.notifier.notifyAll();

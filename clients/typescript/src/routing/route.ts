@@ -4,11 +4,16 @@ import type { Cluster } from "../cluster/cluster.js";
 import type { Link, LinkPool } from "../cluster/link-pool.js";
 import type { Envelope } from "../gateway/outbox.js";
 import type { ApiError, SubmitResponse, SubmitStream } from "../transport/channel.js";
+import { VerificationError } from "../wire/encoding.js";
+import { RateWindow } from "./rate-window.js";
 
 const GRANT_LIFETIME_MILLIS = 1_000;
 const STATEMENT_LIFETIME_MILLIS = 3_000;
 const MIN_PAUSE_MILLIS = 250;
 const MAX_PAUSE_MILLIS = 1_000;
+/** Far above an honest validator's unprompted credit, and far below what would occupy the event loop. */
+const UNPROMPTED_RESPONSES_PER_SECOND = 200;
+const MAX_EXPECTED_RESPONSES = 16_384;
 
 export type Supply = "STANDING" | "SCARCE" | "OVERLOADED";
 
@@ -36,6 +41,9 @@ export class Route {
   private hasStatus = false;
   private statusMillis = -Infinity;
   private isAwaitingStatus = false;
+  /** The responses and results that requests still explain. */
+  private expectedResponseCount = 0;
+  private readonly unpromptedCounts = new RateWindow(1_000);
   private pauseMillis = 0;
   private pauseEndMillis = -Infinity;
 
@@ -105,6 +113,11 @@ export class Route {
     this.sentCost += envelopes.reduce((sum, envelope) => sum + envelope.cost, 0);
     this.limit = this.hasStandingCredit() ? this.limit : 0;
     this.requestMillis = requestedCost > 0 ? this.cluster.clock.getMillis() : undefined;
+    // A request may get credit, and an envelope a refusal or skip in a response of its own. Older requests expire.
+    this.expectedResponseCount = Math.min(
+      this.expectedResponseCount + 2 + 2 * envelopes.length,
+      MAX_EXPECTED_RESPONSES,
+    );
     const creditRequest = { cost: requestedCost, hasPriority };
     this.stream.writeRequest({ envelopes: envelopes.map((envelope) => envelope.encoded), creditRequest });
   }
@@ -117,6 +130,7 @@ export class Route {
   private async readResponses(stream: SubmitStream): Promise<void> {
     try {
       for await (const response of stream.responses) {
+        this.countResponses(1 + response.results.length);
         this.handleResponse(response);
       }
       throw new Error("the validator ended the Submit stream");
@@ -132,6 +146,17 @@ export class Route {
     this.pauseRoute(0);
     this.requestStatus(MAX_PAUSE_MILLIS);
     this.listener.handleRefusal(this);
+  }
+
+  /** Closes the link of a validator that floods, and throws. */
+  private countResponses(responseCount: number): void {
+    const nowMillis = this.cluster.clock.getMillis();
+    this.unpromptedCounts.addAmount(nowMillis, Math.max(0, responseCount - this.expectedResponseCount));
+    this.expectedResponseCount = Math.max(0, this.expectedResponseCount - responseCount);
+    if (this.unpromptedCounts.computeSum(nowMillis, 1_000) > UNPROMPTED_RESPONSES_PER_SECOND) {
+      this.pool.failLink(this.link, new VerificationError("it sends more responses than the requests explain"));
+      this.link.signal.throwIfAborted();
+    }
   }
 
   private handleResponse({ results, credit }: SubmitResponse): void {

@@ -21,6 +21,8 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc.ssl_target_name_override": "nauset",
   // Otherwise a channel that replaces a silent one could get its connection.
   "grpc.use_local_subchannel_pool": 1,
+  // The default of 64 KiB would limit a stream to 640 KB/s at a round trip of 100 ms.
+  "grpc-node.flow_control_window": 8 << 20,
   "grpc.enable_channelz": 0,
   "grpc.enable_retries": 0,
 };

@@ -46,6 +46,9 @@ export async function* verifyBlocks(
   let previousHeight = -1n;
   let collector: EntryCollector | undefined;
   for await (const chunk of chunks) {
+    if (collector !== undefined && chunk.entries.length === 0) {
+      throw new VerificationError(`a further chunk of the block at height=${collector.header.height} has no entry`);
+    }
     collector ??= new EntryCollector(verifyCheckpoint(genesis, chunk.checkpoint));
     const { header, entries } = collector;
     const { height, firstPosition } = header;

@@ -61,6 +61,9 @@ export async function* verifyInboxBlocks(
       block = { head, entriesDigest: chunk.head.entriesDigest, entryCount: chunk.entryCount, collector };
     }
     const { head, entryCount, collector } = block;
+    if (chunk.entryIndexes.length === 0) {
+      throw new VerificationError(`a chunk of the block at height=${head.header.height} has no entry`);
+    }
     const reader = new ByteReader(chunk.entries);
     chunk.entryIndexes.forEach((entryIndex) => collector.readEntry(reader, entryIndex));
     reader.checkEnd();

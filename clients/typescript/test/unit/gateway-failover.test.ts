@@ -195,3 +195,26 @@ test("fails to open with NOT_ENROLLED only if a quorum says so", async (context)
   cluster.clock.startTimer(5_000, () => cluster.setAllFaults({}));
   await cluster.openGateway();
 });
+
+test("closes a link that floods it with responses", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  await submitSteadily(cluster, gateway, 1);
+  const [connection] = cluster.validators[0]!.connections;
+  cluster.injectFaults(0, () => ({ alterReply: (name, reply) => Array(name === "Submit" ? 10_000 : 1).fill(reply) }));
+  await submitSteadily(cluster, gateway, 2);
+  assert.ok(connection!.signal.aborted);
+});
+
+test("adds up no claims of NOT_ENROLLED that validators have made one after another", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.clock.advanceTime(10_000);
+  for (const validator of [...cluster.validators, ...cluster.validators]) {
+    validator.setFaults({ errorCodes: { "*": "NOT_ENROLLED" } });
+    await cluster.clock.advanceTime(30_000);
+    validator.setFaults({});
+    await cluster.clock.advanceTime(15_000);
+  }
+  await submitSteadily(cluster, gateway, 1);
+});

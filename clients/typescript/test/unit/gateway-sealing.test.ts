@@ -116,3 +116,13 @@ test("refuses a name that two members have", async (context) => {
   const outcome = (await cluster.openGateway()).submit({ payload, recipients: ["bank-1"], isSealed: false });
   await assert.rejects(outcome, /names several members/);
 });
+
+test("seals nothing while it knows of a publication that no validator supplies", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }));
+  cluster.setAllFaults({ errorCodes: { GetDirectory: "UNAVAILABLE" } });
+  await cluster.publishKey(1);
+  await cluster.waitForResult(gateway.submit({ payload }));
+  await assert.rejects(cluster.waitForResult(gateway.submit({ payload, recipients: [1] })), { code: "UNAVAILABLE" });
+});

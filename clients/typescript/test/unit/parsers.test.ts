@@ -134,6 +134,17 @@ test("an inbox block whose count overstates its entries", async () => {
   await assert.rejects(readInbox([{ ...inboxChunks[1]!, entryCount: 4 }, inboxChunks[2]!], 1, 0n), VerificationError);
 });
 
+test("a chunk that continues a block with no entry", async () => {
+  const emptyChunk = {
+    ...inboxChunks[0]!,
+    checkpoint: blocks[0]!.getCheckpoint(),
+    entries: Buffer.alloc(0),
+    entryIndexes: [],
+  };
+  await assert.rejects(readInbox([emptyChunk], 1, 0n), /has no entry/);
+  await assert.rejects(verifyBlocks(genesis, [emptyChunk, emptyChunk], 0n).next(), /has no entry/);
+});
+
 test("inbox heads", () =>
   assertUnforgeable(inboxChunks[1]!.head!, (head, emit) => emit(verifyInboxHead(genesis, 1, head))));
 

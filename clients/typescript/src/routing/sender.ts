@@ -1,0 +1,186 @@
+/** Uses and requests credit: rules 1 to 4 and 7 of docs/failover.md. */
+import type { Cluster } from "../cluster/cluster.js";
+import type { AdmissionQueue } from "../gateway/admission-queue.js";
+import type { Envelope, Outbox } from "../gateway/outbox.js";
+import type { LoadMonitor } from "./load-monitor.js";
+import type { ReceiptStreams } from "./receipt-streams.js";
+import type { RouteSelector } from "./route-selector.js";
+import type { Route } from "./route.js";
+import type { SentEnvelopes } from "./sent-envelopes.js";
+import type { TimeoutEstimator } from "./timeout-estimator.js";
+
+const MAX_REQUEST_COST = 1 << 20;
+const MAX_REQUEST_ENVELOPES = 1024;
+/** After each such wait, twice as many links are asked. */
+export const HEDGE_MILLIS = 100;
+const OVERLOAD_HEDGE_MILLIS = 300;
+const COST_PER_FURTHER_REQUEST = 16 << 10;
+/** A slower grant shows a shortage, in which overdue instructions would delay timely ones. It is also half a grant's lifetime. */
+const QUICK_GRANT_MILLIS = 500;
+const CREDIT_DISTRUST_MILLIS = 1_000;
+
+export class Sender {
+  nextRequestMillis = -Infinity;
+  private blockedSinceMillis: number | undefined;
+  private distrustEndMillis = -Infinity;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly admission: AdmissionQueue,
+    private readonly outbox: Outbox,
+    private readonly sentEnvelopes: SentEnvelopes,
+    private readonly selector: RouteSelector,
+    private readonly load: LoadMonitor,
+    private readonly timeouts: TimeoutEstimator,
+    private readonly receiptStreams: ReceiptStreams,
+    private readonly describeAccepted: () => { count: number; freeSequenceCount: number },
+  ) {}
+
+  /** The time for which something has waited, and nothing could be sent. */
+  getBlockedMillis(nowMillis: number): number {
+    return nowMillis - (this.blockedSinceMillis ?? nowMillis);
+  }
+
+  computeTimeoutMillis(nowMillis: number): number {
+    const { routes } = this.selector;
+    const standingCount = [...routes].filter((route) => route.hasStandingCredit()).length;
+    return this.timeouts.computeTimeoutMillis(this.load.isOverloaded(nowMillis) || 2 * standingCount < routes.size);
+  }
+
+  sendEnvelopes(readyRoutes: Route[], nowMillis: number): void {
+    const waitMillis = nowMillis - this.admission.findOldestArrivalMillis();
+    const routes = this.selector.selectUsableRoutes(
+      readyRoutes,
+      nowMillis,
+      waitMillis,
+      this.getBlockedMillis(nowMillis),
+    );
+    const mayRequest = nowMillis >= this.nextRequestMillis;
+    let hasSent = false;
+    for (const route of routes.filter((candidate) => mayRequest || candidate.hasGrant(nowMillis))) {
+      hasSent = this.useCredit(route, nowMillis) || hasSent;
+    }
+    for (const route of this.selector.routes) {
+      if (route.hasGrant(nowMillis) && !this.isHoldingGrant(route, nowMillis)) {
+        route.sendRequest([], 0, false);
+      }
+    }
+    const waitingCost = this.computeWaitingCost(nowMillis);
+    this.blockedSinceMillis =
+      waitingCost === 0 ? undefined : hasSent ? nowMillis : (this.blockedSinceMillis ?? nowMillis);
+    if (waitingCost > 0 && mayRequest) {
+      hasSent = this.requestCredit(routes, waitingCost, nowMillis) || hasSent;
+    }
+    if (hasSent && mayRequest) {
+      this.nextRequestMillis = nowMillis + this.load.computeRequestIntervalMillis(nowMillis);
+    }
+  }
+
+  /** The cost that waits to be sent, and can no longer be refused. */
+  private computeAcceptedCost(): number {
+    return this.sentEnvelopes.dueCost + this.outbox.unsignedCost;
+  }
+
+  private computeWaitingCost(nowMillis: number): number {
+    return this.computeAcceptedCost() + (this.computeAdmissibleCount(nowMillis) > 0 ? this.admission.waitingCost : 0);
+  }
+
+  private computeAdmissibleCount(nowMillis: number): number {
+    const { count, freeSequenceCount } = this.describeAccepted();
+    return Math.min(this.load.computeAcceptedLimit(nowMillis) - count, freeSequenceCount);
+  }
+
+  private computeUsableCredit(route: Route, nowMillis: number): number {
+    const credit = route.getCredit(nowMillis);
+    // An overload reaches all validators at once, and they withdraw standing credit only in a reply.
+    const isDistrusted = nowMillis < this.distrustEndMillis && nowMillis - route.creditMillis > CREDIT_DISTRUST_MILLIS;
+    return isDistrusted && credit < Infinity ? 0 : Math.min(credit, this.selector.computeRoom(route), MAX_REQUEST_COST);
+  }
+
+  /** A grant waits for the records that were numbered against it. */
+  private isHoldingGrant(route: Route, nowMillis: number): boolean {
+    return (
+      route.hasGrant(nowMillis) &&
+      this.outbox.isSavingSince(route.creditMillis) &&
+      nowMillis - route.creditMillis < QUICK_GRANT_MILLIS
+    );
+  }
+
+  /** Returns true if it has sent an envelope. */
+  private useCredit(route: Route, nowMillis: number): boolean {
+    let credit = this.computeUsableCredit(route, nowMillis);
+    if (credit <= 0 || this.isHoldingGrant(route, nowMillis)) {
+      return false;
+    }
+    const includesOverdue = route.hasStandingCredit() || route.grantDelayMillis <= QUICK_GRANT_MILLIS;
+    const freeCredit = credit - this.computeAcceptedCost() - this.outbox.savingCost;
+    this.admission.acceptInstructions(freeCredit, this.computeAdmissibleCount(nowMillis), includesOverdue);
+    if (this.isHoldingGrant(route, nowMillis)) {
+      return false;
+    }
+    const dueEnvelopes = this.sentEnvelopes.listDueEnvelopes();
+    const dueMillis = nowMillis + this.computeTimeoutMillis(nowMillis) + route.roundTripMillis;
+    const envelopes: Envelope[] = [];
+    while (credit > 0 && envelopes.length < MAX_REQUEST_ENVELOPES && this.computeAcceptedCost() > 0) {
+      const envelope = dueEnvelopes[envelopes.length] ?? this.outbox.signNextEnvelope(credit);
+      this.sentEnvelopes.addCopy(envelope, route, nowMillis, dueMillis);
+      envelopes.push(envelope);
+      credit -= envelope.cost;
+    }
+    if (envelopes.length > 0) {
+      // What already fills a batch gains nothing from the interval between requests, which would leave capacity unused.
+      const waitingCost = this.computeWaitingCost(nowMillis);
+      const asksAgain = waitingCost >= COST_PER_FURTHER_REQUEST && credit <= 0 && this.selector.computeRoom(route) > 0;
+      const requestedCost = asksAgain ? this.load.computeRequestCost(nowMillis, waitingCost) : 0;
+      route.sendRequest(envelopes, requestedCost, asksAgain && this.computeAcceptedCost() > 0);
+      if (dueEnvelopes.length > 0 || !this.receiptStreams.hasStream()) {
+        this.receiptStreams.watchLink(route.link);
+      }
+    }
+    return envelopes.length > 0;
+  }
+
+  /** Returns true if it has sent a request. */
+  private requestCredit(routes: Route[], waitingCost: number, nowMillis: number): boolean {
+    const lackingRoutes = routes.filter(
+      (route) => this.selector.computeRoom(route) > 0 && this.computeUsableCredit(route, nowMillis) <= 0,
+    );
+    const statements = [...this.selector.routes]
+      .filter((route) => !this.selector.isOvertaken(route, nowMillis))
+      .flatMap((route) => route.getStatement(nowMillis) ?? []);
+    if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
+      const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);
+      this.load.recordWait(nowMillis, nowMillis - oldestMillis, statements);
+    }
+    const isOutOfCredit = (route: Route) =>
+      route.getCredit(nowMillis) === 0 &&
+      (route.getStatement(nowMillis) === "OVERLOADED" || this.load.isSurge(nowMillis));
+    if (routes.some(isOutOfCredit)) {
+      this.distrustEndMillis = nowMillis + CREDIT_DISTRUST_MILLIS;
+    }
+    const requestedCost = this.load.computeRequestCost(nowMillis, waitingCost);
+    const askedRoutes = this.selectAskedRoutes(lackingRoutes, waitingCost, nowMillis);
+    askedRoutes.forEach((route) => route.sendRequest([], requestedCost, this.computeAcceptedCost() > 0));
+    return askedRoutes.length > 0;
+  }
+
+  private selectAskedRoutes(routes: Route[], waitingCost: number, nowMillis: number): Route[] {
+    const isOverloaded = this.load.isOverloaded(nowMillis);
+    const waitMillis = nowMillis - Math.min(this.blockedSinceMillis!, this.admission.findOldestArrivalMillis());
+    const hedgeCount = Math.floor(waitMillis / (isOverloaded ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS));
+    const targetCount =
+      hedgeCount === 0 ? 1 : (isOverloaded ? 2 : 2 ** hedgeCount) + Math.floor(waitingCost / COST_PER_FURTHER_REQUEST);
+    // A request that a liar has left open for long must not prevent another.
+    const openCount = routes.filter(
+      (route) => nowMillis - (route.requestMillis ?? -Infinity) < 2 * QUICK_GRANT_MILLIS,
+    ).length;
+    const candidates = routes.filter((route) => route.requestMillis === undefined);
+    const askedRoutes: Route[] = [];
+    while (openCount + askedRoutes.length < targetCount && candidates.length > 0) {
+      const route =
+        isOverloaded && candidates[0] !== routes[0] ? this.cluster.selectRandom(candidates)! : candidates[0]!;
+      askedRoutes.push(...candidates.splice(candidates.indexOf(route), 1));
+    }
+    return askedRoutes;
+  }
+}

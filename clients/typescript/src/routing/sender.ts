@@ -55,6 +55,12 @@ export class Sender {
       waitMillis,
       this.getBlockedMillis(nowMillis),
     );
+    const isOutOfCredit = (route: Route) =>
+      route.getCredit(nowMillis) === 0 &&
+      (route.getStatement(nowMillis) === "OVERLOADED" || this.load.isSurge(nowMillis));
+    if (this.computeWaitingCost(nowMillis) > 0 && routes.some(isOutOfCredit)) {
+      this.distrustEndMillis = nowMillis + CREDIT_DISTRUST_MILLIS;
+    }
     const mayRequest = nowMillis >= this.nextRequestMillis;
     let hasSent = false;
     for (const route of routes.filter((candidate) => mayRequest || candidate.hasGrant(nowMillis))) {
@@ -151,12 +157,6 @@ export class Sender {
     if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
       const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);
       this.load.recordWait(nowMillis, nowMillis - oldestMillis, statements);
-    }
-    const isOutOfCredit = (route: Route) =>
-      route.getCredit(nowMillis) === 0 &&
-      (route.getStatement(nowMillis) === "OVERLOADED" || this.load.isSurge(nowMillis));
-    if (routes.some(isOutOfCredit)) {
-      this.distrustEndMillis = nowMillis + CREDIT_DISTRUST_MILLIS;
     }
     const requestedCost = this.load.computeRequestCost(nowMillis, waitingCost);
     const askedRoutes = this.selectAskedRoutes(lackingRoutes, waitingCost, nowMillis);

@@ -41,6 +41,11 @@ export class VirtualClock implements Clock {
     return new Promise((resolve) => this.startTimer(delayMillis, resolve));
   }
 
+  /** Like a blocked event loop, it runs no timer. */
+  skipTime(delayMillis: number): void {
+    this.nowMillis += delayMillis;
+  }
+
   advanceTime(delayMillis: number): Promise<void> {
     return this.runUntilSettled(this.waitForDelay(delayMillis), delayMillis);
   }
@@ -62,7 +67,7 @@ export class VirtualClock implements Clock {
         throw new Error(`still pending after timeoutMillis=${timeoutMillis} of virtual time`);
       }
       const timer = this.timers.shift()!;
-      this.nowMillis = timer.dueMillis;
+      this.nowMillis = Math.max(this.nowMillis, timer.dueMillis);
       timer.callback();
     }
   }

@@ -258,3 +258,21 @@ test("refuses nothing new in a pause that follows an overload", async (context) 
   assert.deepEqual(listStatuses(results.filter((result) => result.startMillis < 2_000)), ["OVERLOADED", "final"]);
   assert.deepEqual(listStatuses(results.filter((result) => result.startMillis >= 4_000)), ["final"]);
 });
+
+test("asks before it uses old standing credit, once a link has claimed an overload", async (context) => {
+  const { cluster, gateway, setSupply } = await openWarmGateway(context);
+  setSupply("OVERLOADED");
+  await offerLoad(cluster, gateway, 10, 2);
+  assert.equal(cluster.countReceivedContents(), cluster.validators[0]!.receivedContents.length);
+});
+
+test("uses no grant that has expired while the event loop was blocked", async (context) => {
+  const cluster = new FakeCluster(context);
+  const home = cluster.validators[0]!;
+  cluster.validators.forEach(({ credit }) => credit.setSupply("SCARCE"));
+  const gateway = await cluster.openGateway();
+  const outcome = gateway.submit({ payload: Buffer.alloc(1), saveRecord: () => cluster.clock.skipTime(1_500) });
+  await cluster.clock.advanceTime(200);
+  home.credit.setSupply("SCARCE", 100_000);
+  assert.equal((await cluster.waitForResult(outcome)).status, "final");
+});

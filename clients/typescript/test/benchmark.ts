@@ -1,12 +1,13 @@
 /** Measures submission and reading at a running test cluster, and checks every result. Arguments: count, payload bytes. */
 import assert from "node:assert/strict";
-import { EntryReader, Gateway, InboxReader, type Instruction, Keyring, type Outcome } from "../src/index.js";
+import { EntryReader, Gateway, InboxReader, type Instruction, Keyring } from "../src/index.js";
 import {
   gatewayCredentials,
   genesis,
   getKeyringDirectory,
   publishKey,
   readerCredentials,
+  submitUntilAccepted,
 } from "./support/real-cluster.js";
 
 const [instructionCount = 100_000, payloadBytes = 300] = process.argv.slice(2).map(Number);
@@ -33,16 +34,10 @@ async function submitPayloads(gateway: Gateway, name: string, fields: Partial<In
   const { receipt } = await gateway.submit({ payload: createPayload(0), ...fields });
   const indexes: number[] = [];
   let nextIndex = 0;
-  const submitPayload = async (index: number): Promise<Outcome> => {
-    await gateway.waitForCapacity();
-    return gateway
-      .submit({ payload: createPayload(index), ...fields })
-      .catch((error) => (error.code === "OVERLOADED" ? submitPayload(index) : Promise.reject(error)));
-  };
   const runSender = async () => {
     while (nextIndex < instructionCount) {
       const index = nextIndex++;
-      const outcome = await submitPayload(index);
+      const outcome = await submitUntilAccepted(gateway, { payload: createPayload(index), ...fields });
       assert.equal(outcome.status, "final");
       indexes[Number(outcome.receipt.position - receipt.position) - 1] = index;
     }

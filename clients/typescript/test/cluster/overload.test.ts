@@ -11,6 +11,7 @@ import {
   readUntil,
   readerCredentials,
   reconfigureCluster,
+  submitUntilAccepted,
 } from "../support/real-cluster.js";
 
 const PAYLOAD_BYTES = 8_000;
@@ -23,7 +24,7 @@ test(
     const { parameters } = genesis.document;
     context.after(() => reconfigureCluster(`--set=max_unit_bytes=${parameters.max_unit_bytes}`));
     await reconfigureCluster(`--set=max_unit_bytes=${parameters.max_envelope_bytes + 4}`);
-    const first = await gateway.submit({ payload: Buffer.from("start") });
+    const first = await submitUntilAccepted(gateway, { payload: Buffer.from("start") });
 
     const prefix = randomUUID();
     const expectedPayloads = new Map<bigint, Buffer>();
@@ -49,7 +50,7 @@ test(
       await sleep(50);
     }
     await Promise.all(results);
-    const last = await gateway.submit({ payload: Buffer.from("end") });
+    const last = await submitUntilAccepted(gateway, { payload: Buffer.from("end") });
     assert.equal(last.sequence, first.sequence + BigInt(expectedPayloads.size) + 1n);
 
     const reader = closeAfterTest(context, EntryReader.open(genesis, readerCredentials, first.receipt.position));

@@ -14,6 +14,7 @@ import {
   readUntil,
   readerCredentials,
   runCommand,
+  submitUntilAccepted,
 } from "../support/real-cluster.js";
 
 const OPTIONS = { timeout: 600_000 };
@@ -27,13 +28,13 @@ test("Java and TypeScript open each other's payloads, across a rotation", OPTION
   await assert.rejects(gateway.submit({ payload: plaintexts[0]!, recipients: ["nobody"] }), {
     code: "UNKNOWN_RECIPIENT",
   });
-  const first = await gateway.submit({ payload: plaintexts[0]!, recipients });
+  const first = await submitUntilAccepted(gateway, { payload: plaintexts[0]!, recipients });
   await publishKey(0, "--retire-previous");
   await runCommand(["submit", `--config=${directory}/gateways/1.toml`, "--to=index:0"], `${plaintexts[1]}\n`);
   // The gateway may or may not have heard of the retirement. An undeliverable receipt tells it.
-  let last = await gateway.submit({ payload: plaintexts[2]!, recipients });
+  let last = await submitUntilAccepted(gateway, { payload: plaintexts[2]!, recipients });
   if (last.status === "undeliverable") {
-    last = await gateway.submit({ payload: plaintexts[2]!, recipients });
+    last = await submitUntilAccepted(gateway, { payload: plaintexts[2]!, recipients });
   }
   assert.deepEqual([first.status, last.status], ["final", "final"]);
 

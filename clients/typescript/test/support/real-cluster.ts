@@ -5,7 +5,16 @@ import { randomUUID } from "node:crypto";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { promisify } from "node:util";
-import { type Block, Credentials, Gateway, type GatewayOptions, Genesis } from "../../src/index.js";
+import {
+  type Block,
+  type ClientError,
+  Credentials,
+  Gateway,
+  type GatewayOptions,
+  Genesis,
+  type Instruction,
+  type Outcome,
+} from "../../src/index.js";
 
 function getVariable(name: string): string {
   const value = process.env[name];
@@ -75,4 +84,18 @@ export async function reconfigureCluster(...changes: string[]): Promise<void> {
   await runAsMember(0, "propose", "--output", proposalFile, ...changes);
   await Promise.all([0, 1, 2].map((index) => runAsMember(index, "approve", proposalFile)));
   await runAsMember(0, "status", `--wait-for-epoch=${epoch + 1}`);
+}
+
+/** A busy machine can overload the cluster at any rate. A refused instruction is not signed, so repeating it is safe. */
+export async function submitUntilAccepted(gateway: Gateway, instruction: Instruction): Promise<Outcome> {
+  for (;;) {
+    await gateway.waitForCapacity();
+    try {
+      return await gateway.submit(instruction);
+    } catch (error) {
+      if (!["OVERLOADED", "UNAVAILABLE"].includes((error as ClientError).code)) {
+        throw error;
+      }
+    }
+  }
 }

@@ -17,7 +17,7 @@ All times below are from a shared machine with a load average of 30 to 95, and v
 A start without records streams from the ordinal that a quorum has proven, and skips the numbers that f + 1 of that quorum report as final. Every entry below that ordinal is
 known to f + 1 honest validators of the quorum, and every later one is in the stream. So the gateway needs no lookups, and new instructions fill the gaps without cancellations.
 
-Wrong guess: that an epoch can lower `max_payload_bytes` or `max_envelope_bytes`, as the manual implied. The first version split or cancelled signed envelopes. A real cluster refused the proposal, and that code was deleted.
+Wrong guess: that an epoch can lower `max_payload_bytes` or `max_envelope_bytes`, as the table of parameters implied; only the page on reconfiguration said otherwise. The first version split or cancelled signed envelopes. A real cluster refused the proposal, and that code was deleted.
 
 ## Credit
 
@@ -35,6 +35,8 @@ The page sufficed for a first version that passed all fault cases of the fake cl
 With real validators and 500/s, freezing the own validator gave a worst p99 of 1.0 s per 2 s. A pause of 8 s refused nothing, and instructions from its end on had a p99 of 0.8 s.
 Those two runs preceded the four additions.
 
+Removing single checks from the code showed that rule 4 had no test. Its new test then failed: the distrust began only once nothing could be sent, so every link first took one request on its old credit.
+
 ## Readers
 
 The Java reader races streams. This one only switches, with one rule for the order and for inboxes: time counts against the source while a polled head is ahead and the buffer has room, and
@@ -49,6 +51,7 @@ The next source is random, because liars can be the nearest. The cost is a lag o
 | Node's Ed25519 instead of noble's | 1.4 ms per envelope | Not measured alone |
 | Digests as strings, copied into pooled buffers | 2.5 µs per hash; 125 µs per instruction; 86 µs per sealed inbox entry | 1.4; 97; 48 |
 | A Merkle path stops where it joins the previous one | 97 µs per instruction | 76 |
+| An HTTP/2 window of 8 MiB instead of 64 KiB. No test on one machine had shown the gap | 766 and 733 entries/s behind a proxy with a round trip of 100 ms | 18,000 and 22,100 |
 
 Not adopted: a parsed public key in noble gained nothing (53 ms). Precomputed lines in mcl gave 9.8 instead of 11.6 ms, but must be freed by hand. A scratch buffer for hash inputs gained nothing.
 

@@ -87,7 +87,7 @@ export async function queryCommitteeWithRetries<Result>(
 
 export function createNoQuorumError(cluster: Cluster, cause: unknown): ClientError {
   const message = `no quorum of epoch=${cluster.committee.epoch} answered within timeoutMillis=${QUERY_TIMEOUT_MILLIS}`;
-  return new ClientError("UNAVAILABLE", message, { cause });
+  return new ClientError("UNAVAILABLE", cause instanceof Error ? `${message}; ${cause.message}` : message, { cause });
 }
 
 /** Resolves with the first resultCount results. Rejects with a proven revocation, or the first error if too many fail. */

@@ -67,7 +67,7 @@ export class ValidatorConnection {
       );
       return { sequence, ordinal };
     } catch (error) {
-      throw error instanceof TimeoutError ? createNoQuorumError(cluster, error) : error;
+      throw error instanceof TimeoutError ? createNoQuorumError(cluster, undefined) : error;
     } finally {
       this.cluster = cluster.committee.epoch > this.cluster.committee.epoch ? cluster : this.cluster;
     }

@@ -191,7 +191,7 @@ test("fails to open with NOT_ENROLLED only if a quorum says so", async (context)
   cluster.validators[3]!.setFaults({ isFrozen: true });
   await assert.rejects(cluster.openGateway(), { code: "NOT_ENROLLED" });
   cluster.validators[2]!.setFaults({ isDown: true });
-  await assert.rejects(cluster.openGateway(), { code: "UNAVAILABLE" });
+  await assert.rejects(cluster.openGateway(), { code: "UNAVAILABLE", message: /no quorum of epoch=0 .*; .+/ });
   cluster.clock.startTimer(5_000, () => cluster.setAllFaults({}));
   await cluster.openGateway();
 });

@@ -21,7 +21,7 @@ import { PathVerifier, computeRoot } from "../../src/wire/merkle.js";
 import { FakeLedger, computePaths, createInboxChunk } from "../support/fake-ledger.js";
 import { createCredentials, createGenesis, createPublication, deriveSecret, flipBit } from "../support/fixtures.js";
 
-/** FUZZ_RUNS=100000 runs longer, with a new seed. */
+/** FUZZ_RUNS=5000 runs longer, with a new seed. */
 const { FUZZ_RUNS } = process.env;
 const PARAMETERS = FUZZ_RUNS === undefined ? { numRuns: 300, seed: 1 } : { numRuns: Number(FUZZ_RUNS) };
 
@@ -264,21 +264,23 @@ test("attributes", () => {
 test("records", () => {
   const owner = { genesis, credentials };
   const longs = fc.bigInt(0n, 2n ** 62n - 1n);
-  const property = fc.property(
-    instructionAttributes,
-    fc.uint8Array(),
-    longs,
-    longs,
-    fc.gen(),
-    (attributes, payload, sequence, minOrdinal, generate) => {
-      const encoded = createEncodedInstruction(Buffer.from(payload), encodeAttributes(attributes));
-      const instruction = { ...encoded, requestDigest: attributes.requestDigest, sequence, minOrdinal };
-      const record = encodeRecord(owner, instruction);
-      assert.deepEqual(decodeRecord(owner, new Uint8Array(record), 0), instruction);
-      const mutated = generate(mutateValue, record);
-      fc.pre(!mutated.equals(record));
-      assert.throws(() => decodeRecord(owner, mutated, 0), { code: "MALFORMED" });
-    },
+  const instructions = fc
+    .tuple(instructionAttributes, fc.uint8Array(), longs, longs)
+    .map(([attributes, payload, sequence, minOrdinal]) => ({
+      ...createEncodedInstruction(Buffer.from(payload), encodeAttributes(attributes)),
+      requestDigest: attributes.requestDigest,
+      sequence,
+      minOrdinal,
+    }));
+  const roundTrip = fc.property(instructions, (instruction) =>
+    assert.deepEqual(decodeRecord(owner, new Uint8Array(encodeRecord(owner, instruction)), 0), instruction),
   );
-  fc.assert(property, PARAMETERS);
+  fc.assert(roundTrip, PARAMETERS);
+  const damagedRecords = instructions
+    .map((instruction) => encodeRecord(owner, instruction))
+    .chain((record) => mutateValue(record).filter((mutated) => !mutated.equals(record)));
+  fc.assert(
+    fc.property(damagedRecords, (record) => assert.throws(() => decodeRecord(owner, record, 0), { code: "MALFORMED" })),
+    PARAMETERS,
+  );
 });

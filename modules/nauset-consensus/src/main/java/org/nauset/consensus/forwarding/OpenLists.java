@@ -66,7 +66,7 @@ final class OpenLists {
 
     void completeUnit(List<Envelope> unitEnvelopes, List<EnvelopeOutcome> outcomes) {
         TakenList list = closeUnit(unitEnvelopes);
-        for (int index = 0; index < list.keptIndexes.size(); index++) {
+        for (int index = 0; index < Math.min(outcomes.size(), list.keptIndexes.size()); index++) {
             list.outcomes[list.keptIndexes.get(index)] = outcomes.get(index);
         }
         if (list.batches.isEmpty() && list.hasAllOutcomes()) {

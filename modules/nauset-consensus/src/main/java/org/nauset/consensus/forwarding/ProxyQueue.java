@@ -35,6 +35,9 @@ final class ProxyQueue {
     /** The spare uplink of this time is kept for a burst. It exceeds the burst of a {@link Proxy}. */
     private static final long MAX_BURST_MILLIS = 300;
 
+    /** Senders act on allowances of about this age, so a burst of own envelopes does not revoke them at once. */
+    private static final double GRANT_DECAY_MILLIS = 1000;
+
     private record Item(Envelope envelope, long receivedMillis, long unitIndex) {}
 
     private static final class Sender {
@@ -70,6 +73,7 @@ final class ProxyQueue {
     private final Deque<Sender> waitingSenders = new ArrayDeque<>();
 
     private double spareBytesPerSecond;
+    private double grantedBytesPerSecond;
 
     /** Negative after an envelope that was larger than the rest. */
     private double availableBytes;
@@ -136,9 +140,11 @@ final class ProxyQueue {
         unitIndex++;
         double maxUnitsPerSecond = Math.min(MAX_UNITS_PER_SECOND, unitsPerSecond / BYTES_DIVISOR);
         spareBytesPerSecond = Math.clamp(uplinkBytesPerSecond, 0, maxUnitsPerSecond * parameters.maxUnitBytes());
+        grantedBytesPerSecond = Math.max(
+                spareBytesPerSecond, grantedBytesPerSecond * StrictMath.exp(-elapsedMillis / GRANT_DECAY_MILLIS));
         availableBytes = Math.min(
-                availableBytes + spareBytesPerSecond / 1000 * elapsedMillis,
-                spareBytesPerSecond / 1000 * MAX_BURST_MILLIS);
+                availableBytes + grantedBytesPerSecond / 1000 * elapsedMillis,
+                grantedBytesPerSecond / 1000 * MAX_BURST_MILLIS);
         senders.forEach(sender -> sender.usage.recordAmount(0, context.getNowMillis()));
         waitingSenders.removeIf(sender -> {
             while (!sender.items.isEmpty() && sender.items.getFirst().unitIndex() + LIFETIME_UNIT_COUNT < unitIndex) {

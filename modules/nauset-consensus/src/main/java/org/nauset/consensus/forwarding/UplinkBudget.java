@@ -11,6 +11,15 @@ final class UplinkBudget {
     /** A validator keeps at least this multiple of the mean load, because forwarding cannot relieve a whole cluster. */
     private static final double MIN_RELATIVE_LOAD = 1.25;
 
+    /**
+     * A slower round gives a unit no more of the uplink. With exactly q validators each round waits for the largest unit, so a budget
+     * that grew with the rounds would keep them slow.
+     */
+    private static final double MAX_ROUND_MILLIS = 60;
+
+    /** A unit of this many times its budget is divided even if the lasting load is within the budget. */
+    private static final double BURST_FACTOR = 2;
+
     private final PeerReports reports;
 
     /** What own units would hold without forwarding. */
@@ -41,10 +50,11 @@ final class UplinkBudget {
     /** Returns how many of the next unit's offeredBytes should be forwarded; 0 or less for none. */
     double recordOfferedBytes(int offeredBytes, long elapsedMillis, long nowMillis) {
         offered.recordAmount(offeredBytes, nowMillis);
-        double maxRate = computeMaxOwnRate();
-        return reports.isUplinkKnown() && offered.getRate() > maxRate
-                ? offeredBytes - maxRate / 1000 * elapsedMillis
-                : 0;
+        double uplinkFraction = OWN_FRACTION * Math.min(1, MAX_ROUND_MILLIS / (double) elapsedMillis);
+        double maxRate = Math.max(computeMinOwnRate(), computeUnitRate(uplinkFraction));
+        double maxBytes = maxRate / 1000 * elapsedMillis;
+        boolean isExcessive = offered.getRate() > maxRate || offeredBytes > BURST_FACTOR * maxBytes;
+        return reports.isUplinkKnown() && isExcessive ? offeredBytes - maxBytes : 0;
     }
 
     void recordForwardedBytes(int sizeBytes, long nowMillis) {
@@ -67,10 +77,6 @@ final class UplinkBudget {
 
     int getRecipientCount() {
         return recipientCount;
-    }
-
-    private double computeMaxOwnRate() {
-        return Math.max(computeMinOwnRate(), computeUnitRate(OWN_FRACTION));
     }
 
     private double computeMinOwnRate() {

@@ -1,14 +1,15 @@
 package org.nauset.consensus.forwarding;
 
-import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.consensus.message.ForwardingAllowance;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.nauset.consensus.message.PeerMessage;
-import org.junit.jupiter.api.Test;
-import org.nauset.consensus.message.UplinkProbe;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.ForwardingAllowance;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.UplinkProbe;
+import org.nauset.protocol.encoding.ByteReader;
 
 /** 63 peers measure an uplink of 37.5 MB/s, which takes 40 ms for the copies of one unit. */
 class UplinkEstimateTest {
@@ -43,7 +44,8 @@ class UplinkEstimateTest {
         for (int peer = 0; peer < PEER_COUNT; peer++) {
             recordMeasurement(peer, DRAIN_MILLIS * (peer + 1) / PEER_COUNT, 60);
             if (peer % 3 == 0) {
-                reports.recordReport(peer, new ForwardingAllowance(ByteReader.MAX_COUNTER, claimedRate, claimedRate), 0);
+                reports.recordReport(
+                        peer, new ForwardingAllowance(ByteReader.MAX_COUNTER, claimedRate, claimedRate), 0);
             }
         }
 
@@ -78,7 +80,8 @@ class UplinkEstimateTest {
         meter.recordProbe(new UplinkProbe(0, 0), offsetMillis);
         for (int index = 0; index < 20; index++) {
             long startMillis = index * Math.max(intervalMillis, DRAIN_MILLIS);
-            meter.recordProbe(new UplinkProbe(index * intervalMillis, UNIT_BYTES), offsetMillis + startMillis + delayMillis);
+            meter.recordProbe(
+                    new UplinkProbe(index * intervalMillis, UNIT_BYTES), offsetMillis + startMillis + delayMillis);
         }
         reports.recordReport(peer, meter.createReply(100_000), 0);
     }
@@ -86,6 +89,7 @@ class UplinkEstimateTest {
     private void assertEstimateIsBetween(double minFactor, double maxFactor) {
         reports.updateEstimate(0);
         assertThat(reports.isUplinkKnown()).isTrue();
-        assertThat((double) reports.getUplinkBytesPerSecond() / UPLINK_BYTES_PER_SECOND).isBetween(minFactor, maxFactor);
+        assertThat((double) reports.getUplinkBytesPerSecond() / UPLINK_BYTES_PER_SECOND)
+                .isBetween(minFactor, maxFactor);
     }
 }

@@ -166,7 +166,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private volatile long firstRetainedPosition;
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
-    private volatile boolean hasBacklog;
     private volatile UnaryOperator<ValidatorStatus.Builder> statusFilter = UnaryOperator.identity();
     private volatile UnaryOperator<GatewayRegistration.Builder> registrationFilter = UnaryOperator.identity();
     private volatile List<EpochProof> epochProofs = List.of();
@@ -206,10 +205,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         this.maxQueuedCount = maxQueuedCount;
     }
 
-    /** If true, every request gets a backlog report. */
-    public void setHasBacklog(boolean hasBacklog) {
-        this.hasBacklog = hasBacklog;
-    }
 
     public void setStatusFilter(UnaryOperator<ValidatorStatus.Builder> filter) {
         statusFilter = filter;
@@ -289,10 +284,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                             .forEach(
                                     encoded -> admitEnvelope(Envelope.decode(ApiMessages.toBytes(encoded)), responses));
                     extraResponses.forEach(responses::onNext);
-                    if (hasBacklog) {
-                        responses.onNext(
-                                SubmitResponse.newBuilder().setHasBacklog(true).build());
-                    }
                 }
             }
 

@@ -1,5 +1,6 @@
 package org.nauset.simulator.scenario;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
@@ -24,7 +25,7 @@ public final class ScenarioFile {
              "reader_count": 0, "late_readers": []}
             """;
     private static final ClientSettings CLIENT_DEFAULTS =
-            new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1);
+            new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1, List.of(), List.of());
     private static final String BURST_DEFAULTS = """
             {"gateways": [], "members": [], "file_instructions": 1}
             """;

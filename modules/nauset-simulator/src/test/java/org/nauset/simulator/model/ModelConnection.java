@@ -54,8 +54,6 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
     private long admissionMillis;
     private long delayEndMillis;
     private long lastWriteMillis;
-    private long nextReportMillis;
-    private long reportIntervalMillis = 200;
     private boolean isConnected;
     private boolean isReset;
     private boolean isClosed;
@@ -99,7 +97,6 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
             validator.addClientWork(envelopes.size() * ITEM_COST);
             envelopes.forEach(envelope -> validator.receiveCopy(this, envelope));
             updateCredit(envelopes, cluster.scenario.usesCredit(gateway.memberIndex) ? request : null);
-            reportBacklog();
         });
     }
 
@@ -277,19 +274,6 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
             case WITHHELD -> credit.setLimit(receivedCost).build();
             case MINIMAL -> credit.setLimit(receivedCost + 1).build();
         };
-    }
-
-    private void reportBacklog() {
-        if (cluster.getMillis() < nextReportMillis) {
-            return;
-        }
-        if (validator.hasBacklog(gateway.memberIndex)) {
-            nextReportMillis = cluster.getMillis() + reportIntervalMillis;
-            reportIntervalMillis = Math.min(3200, 2 * reportIntervalMillis);
-            sendResponse(SubmitResponse.newBuilder().setHasBacklog(true).build());
-        } else {
-            reportIntervalMillis = 200;
-        }
     }
 
     private void sendResponse(SubmitResponse message) {

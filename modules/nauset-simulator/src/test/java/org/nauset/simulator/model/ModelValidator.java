@@ -94,10 +94,6 @@ final class ModelValidator {
         return cluster.getMillisSinceRound() <= 5000;
     }
 
-    boolean hasBacklog(int memberIndex) {
-        return isHonest() && admission.queue.isBacklogged(memberIndex);
-    }
-
     void addClientWork(double costMillis) {
         clientWork += costMillis * cluster.scenario.scale();
     }

@@ -222,28 +222,6 @@ final class SubmitCallTest {
     }
 
     @Test
-    void reportsABacklogOnceUnitsKeepLeavingEnvelopesQueued() throws Exception {
-        var stream = openStream(gateway);
-        int envelopeCount = 3 * ApiFixture.GENESIS.parameters().maxUnitBytes() / (32 << 10);
-        for (int sequence = 0; sequence < envelopeCount; sequence++) {
-            assertThat(tryQueueEnvelope(gateway.signInstruction(sequence, 32 << 10)))
-                    .isTrue();
-        }
-        fixture.queue.takeEnvelopes(new FakeAncestry());
-        fixture.clock.advanceTime(200);
-        fixture.queue.takeEnvelopes(new FakeAncestry());
-
-        stream.getRequestStream()
-                .onNext(SubmitRequest.newBuilder()
-                        .addEnvelopes(ApiMessages.toByteString(
-                                gateway.signInstruction(envelopeCount, 10).getEncoded()))
-                        .build());
-
-        assertThat(stream.takeResponse())
-                .isEqualTo(SubmitResponse.newBuilder().setHasBacklog(true).build());
-    }
-
-    @Test
     void acceptsEnvelopesWhileBehindIfTheQueueHasCapacity() throws Exception {
         fixture.lagBlockCount = 6;
         Bytes envelope = gateway.signInstruction(0, 10).getEncoded();

@@ -304,13 +304,12 @@ final class SubmissionQueueTest {
     }
 
     @Test
-    void delaysARunUntilItsFirstEnvelopeIsDueWithoutReportingABacklog() {
+    void delaysARunUntilItsFirstEnvelopeIsDue() {
         queue.updateLoad(new ClusterLoad(0, 0, 0, 400));
         for (int unitIndex = 0; unitIndex < 4; unitIndex++) {
             submitEnvelopes(0, 1);
             assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
             assertThat(queue.isEmpty()).isFalse();
-            assertThat(queue.isBacklogged(0)).isFalse();
             clock.advanceTime(100);
         }
         assertThat(queue.takeEnvelopes(ancestry)).hasSize(4);

@@ -11,6 +11,9 @@ public final class FlowParameters {
     /** A grant that takes longer shows that timely instructions of other gateways wait, so overdue ones must not use it. */
     static final long PROMPT_GRANT_MILLIS = 500;
 
+    /** While a signature takes this long, as with a hardware module, no instruction is admitted. A key in memory is far quicker. */
+    static final long SIGNING_MILLIS = 50;
+
     /** A validator forgets an unused grant after this time. A statement or an open request of that age says little. */
     static final long CREDIT_VALIDITY_MILLIS = 1000;
 

@@ -56,6 +56,8 @@ final class LinkPool {
     private static final int OUTAGE_FAILURE_COUNT = 3;
     private static final long MIN_RECONNECT_MILLIS = 25;
     private static final long MAX_RECONNECT_MILLIS = 800;
+    /** A backlog shortens the backoff for this many failures, which outlast a restart of the cluster. */
+    private static final int FAST_RECONNECT_COUNT = 64;
     /** Ranges of exponential backoff. */
     private static final long MIN_REPLACEMENT_MILLIS = 2000;
 
@@ -289,7 +291,7 @@ final class LinkPool {
                 + Backoff.drawDelay(
                         MIN_RECONNECT_MILLIS,
                         attemptIndex,
-                        MAX_RECONNECT_MILLIS / maxHandshakeCount,
+                        MAX_RECONNECT_MILLIS / (attemptIndex < FAST_RECONNECT_COUNT ? maxHandshakeCount : 1),
                         ports.getRandom());
         postponeMaintenance(nowMillis);
         if (link.validatorIndex == homeIndex) {

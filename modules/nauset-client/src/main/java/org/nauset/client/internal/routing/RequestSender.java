@@ -15,7 +15,8 @@ final class RequestSender {
             Link link,
             Link.Request request,
             List<RoutedEnvelope> unsignedEnvelopes,
-            CompletableFuture<List<Envelope>> signingResult) {}
+            CompletableFuture<List<Envelope>> signingResult,
+ long startMillis) {}
 
     private static final CompletableFuture<List<Envelope>> NO_SIGNATURES = CompletableFuture.completedFuture(List.of());
 
@@ -42,10 +43,15 @@ final class RequestSender {
         CompletableFuture<List<Envelope>> result = unsigned.isEmpty()
                 ? NO_SIGNATURES
                 : ports.signEnvelopes(List.copyOf(Lists.transform(unsigned, routed -> routed.envelope)));
-        requests.add(new UnsentRequest(link, request, unsigned, result));
+        requests.add(new UnsentRequest(link, request, unsigned, result, ports.getMillis()));
         if (!result.isDone()) {
             result.whenComplete((signed, failure) -> ports.scheduleTask(0, eventHandler));
         }
+    }
+
+    /** True while the key is slow. What waits meanwhile can still be refused, and can share the next envelope. */
+    boolean isSigningLate(long nowMillis) {
+        return !requests.isEmpty() && nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS;
     }
 
     /** @throws java.util.concurrent.CompletionException if the key has failed */

@@ -179,6 +179,7 @@ public final class Router {
                 Math.max(getWaitedMillis(nowMillis), getHistoryWaitedMillis(nowMillis)),
                 nowMillis - timing.getOutageEndMillis());
         long silenceMillis = Math.min(waitedMillis, nowMillis - timing.getReceiptMillis());
+        sender.sendSignedRequests(nowMillis);
         sendQueued(false, nowMillis);
         // More links into a saturated cluster would only take more places in its queues.
         long openUnitCount = timing.isOverloaded()
@@ -371,7 +372,7 @@ public final class Router {
     }
 
     private boolean needsLink() {
-        return envelopes.peekQueued() != null || waiting.canAdmit();
+        return envelopes.peekQueued() != null || (waiting.canAdmit() && !sender.isSigningLate(ports.getMillis()));
     }
 
     /** Call after the links have taken their envelopes. Returns when to call it again. */

@@ -21,8 +21,8 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.Genesis;
 
-/** Runs a gateway on one event loop of a context, with gRPC connections. */
-public final class NetworkGatewayPorts implements GatewayPorts {
+/** Runs a gateway on one event loop of a context, with gRPC connections. The lab extends it to abuse credit. */
+public class NetworkGatewayPorts implements GatewayPorts {
     /** 9,000 gateways then fetch a proof of 150 validators at 2.3 MB/s from each of 64. */
     private static final Duration MAX_EPOCH_FETCH_DELAY = Duration.ofSeconds(4);
 

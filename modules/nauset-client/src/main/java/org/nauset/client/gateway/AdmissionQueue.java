@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.internal.routing.FlowParameters;
 import static org.nauset.client.internal.routing.FlowParameters.ADMISSION_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.MAX_ADMISSION_MILLIS;
 
@@ -74,7 +75,7 @@ final class AdmissionQueue {
 
     /** Updates which offers are overdue, and removes those that must be refused. */
     synchronized List<Offer> removeExpired(boolean isOverloaded, long nowMillis) {
-        while (!timely.isEmpty() && nowMillis - timely.element().arrivalMillis() >= ADMISSION_MILLIS) {
+        while (!timely.isEmpty() && nowMillis - timely.element().arrivalMillis() >= (isOverloaded ? FlowParameters.OVERLOAD_ADMISSION_MILLIS : ADMISSION_MILLIS)) {
             overdue.add(timely.remove());
         }
         List<Offer> expired = new ArrayList<>(0);

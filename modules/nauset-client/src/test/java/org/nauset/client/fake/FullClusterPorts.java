@@ -63,6 +63,8 @@ public final class FullClusterPorts extends StalledClusterPorts {
     private IntFunction<Credit.Supply> supplies = validatorIndex -> Credit.Supply.STANDING;
     private int capacityPerSecond;
     private int latencyMillis;
+    private int signingMillis;
+    private long signingEndMillis;
     private long height;
     private long overdraftCost;
 
@@ -121,6 +123,11 @@ public final class FullClusterPorts extends StalledClusterPorts {
         sendCredit(stream, cost, supplies.apply(validatorIndex));
     }
 
+    /** Signatures then take this long each, one after another. */
+    public void setSigningMillis(int signingMillis) {
+        this.signingMillis = signingMillis;
+    }
+
     public List<Envelope> listSignedEnvelopes() {
         return List.copyOf(signedEnvelopes);
     }
@@ -133,7 +140,13 @@ public final class FullClusterPorts extends StalledClusterPorts {
     @Override
     public CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> unsignedEnvelopes) {
         signedEnvelopes.addAll(unsignedEnvelopes);
-        return super.signEnvelopes(unsignedEnvelopes);
+        if (signingMillis == 0) {
+            return super.signEnvelopes(unsignedEnvelopes);
+        }
+        CompletableFuture<List<Envelope>> result = new CompletableFuture<>();
+        signingEndMillis = Math.max(signingEndMillis, getMillis()) + (long) signingMillis * unsignedEnvelopes.size();
+        scheduleTask(signingEndMillis - getMillis(), () -> result.complete(unsignedEnvelopes));
+        return result;
     }
 
     @Override

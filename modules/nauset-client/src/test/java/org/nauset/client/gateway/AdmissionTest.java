@@ -29,11 +29,11 @@ class AdmissionTest {
     private final List<CompletableFuture<Submission>> results = new ArrayList<>();
 
     @Test
-    void refusesUnsignedAfterOneSecondOfOverloadAndLeavesNoGap() {
+    void refusesUnsignedWithinOneSecondOfOverloadAndLeavesNoGap() {
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
         submitInstructions(gateway, 10);
 
-        runFor(900);
+        runFor(600);
         assertThat(results).noneMatch(CompletableFuture::isDone);
         runFor(400);
 
@@ -194,6 +194,34 @@ class AdmissionTest {
         assertThat(submissions).allMatch(submission -> submission.outcome().isDone());
         assertThat(gateway.getStatistics().inFlightLimit())
                 .isEqualTo(GatewaySettings.DEFAULTS.maxInFlightInstructions());
+    }
+
+    @Test
+    void batchesWhatWaitsForASlowKey() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(256), Supply.STANDING);
+        ports.setSigningMillis(100);
+
+        for (int index = 0; index < 1000; index++) {
+            submitInstructions(gateway, 1);
+            runFor(10);
+        }
+        runFor(1500);
+
+        assertThat(results).allMatch(result -> result.getNow(null).outcome().isDone());
+        assertThat(ports.listSignedEnvelopes()).hasSizeLessThanOrEqualTo(110);
+    }
+
+    @Test
+    void leavesAPrimaryThatLags() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        assertThat(gateway.getStatistics().primaryValidatorIndex()).isZero();
+        ports.setSupplies(validatorIndex -> validatorIndex == 0 ? Supply.LAGGING : Supply.STANDING);
+
+        submitInstructions(gateway, 1);
+        runFor(500);
+
+        assertThat(results.get(0).join().outcome()).isDone();
+        assertThat(gateway.getStatistics().primaryValidatorIndex()).isPositive();
     }
 
     /** Returns once it has all of its links. */

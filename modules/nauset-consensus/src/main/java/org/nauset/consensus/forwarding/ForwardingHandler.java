@@ -167,7 +167,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
 
     @Override
     public void updateLoad(ClusterLoad load) {
-        super.updateLoad(load);
+        super.updateLoad(budget.isUplinkFull() ? load.withFullUplink() : load);
         long nowMillis = context.getNowMillis();
         unitIntervalMillis = nowMillis - unitMillis;
         unitMillis = nowMillis;

@@ -61,6 +61,10 @@ final class UplinkBudget {
         forwarded.recordAmount(sizeBytes, nowMillis);
     }
 
+    boolean isUplinkFull() {
+        return reports.isUplinkKnown() && offered.getRate() > computeUnitRate(OWN_FRACTION);
+    }
+
     /** True if the own load is high enough to need a current estimate. */
     boolean isNearLimit() {
         return offered.getRate() > Math.max(computeMinOwnRate(), computeUnitRate(OWN_FRACTION) / 2);

@@ -7,6 +7,15 @@ package org.nauset.consensus.port;
  * @param newInstructionCount the instructions in those envelopes
  * @param newPayloadBytes their encoded size
  * @param mergeDelayMillis how long an envelope should wait for its gateway's next ones
+ * @param isUplinkFull true if own envelopes exceed their part of this validator's uplink
  */
 public record ClusterLoad(
-        long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis) {}
+        long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis, boolean isUplinkFull) {
+    public ClusterLoad(long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis) {
+        this(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, false);
+    }
+
+    public ClusterLoad withFullUplink() {
+        return new ClusterLoad(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, true);
+    }
+}

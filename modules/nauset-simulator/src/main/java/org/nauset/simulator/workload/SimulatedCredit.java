@@ -18,7 +18,7 @@ final class SimulatedCredit implements CreditAccount.Listener {
     SimulatedCredit(CreditAllocator allocator, int memberIndex, Consumer<Credit> creditHandler) {
         this.allocator = allocator;
         this.creditHandler = creditHandler;
-        account = allocator.openAccount(memberIndex, this);
+        account = allocator.openAccount(memberIndex, 0, this);
     }
 
     boolean isOverdrawn() {

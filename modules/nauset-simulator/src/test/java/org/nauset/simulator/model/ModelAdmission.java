@@ -49,7 +49,7 @@ final class ModelAdmission implements Clock, UnitAncestry {
         };
         List<CreditAccount> accounts = new ArrayList<>();
         while (accounts.size() < HOARDING_STREAM_COUNT) {
-            accounts.add(queue.getCredit().openAccount(memberIndex, listener));
+            accounts.add(queue.getCredit().openAccount(memberIndex, 0, listener));
         }
         repeatRequests(accounts);
     }

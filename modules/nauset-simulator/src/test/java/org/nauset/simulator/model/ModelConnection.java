@@ -49,6 +49,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
     /** Null before the first Submit request. */
     private @Nullable CreditAccount account;
 
+    private long promisedLimit;
     private long receivedCost;
     private boolean hasLied;
     private long admissionMillis;
@@ -236,6 +237,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
         GatewayStatus.Builder builder = GatewayStatus.newBuilder();
         if (cluster.scenario.usesCredit(gateway.memberIndex)) {
             builder.setInitialCredit(getAllocator().getInitialLimit(gateway.memberIndex));
+ promisedLimit = Math.max(promisedLimit, builder.getInitialCredit());
         }
         GatewayStatus status = validator.isCurrent() ? builder.build() : null;
         sendToGateway(() -> listener.handleStatus(status));
@@ -254,7 +256,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
                 handleCredit(createFalseCredit());
             }
         } else if (cluster.scenario.variation().creditUse() != ModelVariation.CreditUse.UNSUPPORTED) {
-            account = account != null ? account : getAllocator().openAccount(gateway.memberIndex, this);
+            account = account != null ? account : getAllocator().openAccount(gateway.memberIndex, promisedLimit, this);
             getAllocator()
                     .recordRequest(
                             account,

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -82,6 +83,7 @@ final class ClientConnection {
     private int badSignatureCount;
     /** The Submit streams that have overdrawn their credit. */
     private int suspensionCount;
+    private final AtomicLong promisedCredit = new AtomicLong();
 
     private @Nullable SuspendedRead suspendedRead;
 
@@ -204,6 +206,15 @@ final class ClientConnection {
                 scheduleRead(read.action());
             }
         }
+    }
+
+    /** Records the initial credit of a status, which the next Submit stream may use. */
+    void recordPromisedCredit(long limit) {
+        promisedCredit.accumulateAndGet(limit, Math::max);
+    }
+
+    long takePromisedCredit() {
+        return promisedCredit.getAndSet(0);
     }
 
     void scheduleRead(Runnable read) {

@@ -25,7 +25,7 @@ final class StreamCredit implements CreditAccount.Listener {
         this.allocator = allocator;
         this.responses = responses;
         connection = responses.getSession().connection();
-        account = allocator.openAccount(responses.getSession().caller().memberIndex(), this);
+        account = allocator.openAccount(responses.getSession().caller().memberIndex(), connection.takePromisedCredit(), this);
         CallSession.runAtEndOfCall(() -> connection.scheduleTask(this::closeAccount, 0));
     }
 
@@ -39,7 +39,10 @@ final class StreamCredit implements CreditAccount.Listener {
      *
      * @param isAvailable false if the validator refuses every envelope, and may never grant credit again
      */
-    void recordRequest(SubmitRequest request, boolean isAvailable) {
+    void recordRequest(SubmitRequest request, boolean isAvailable, boolean isLagging) {
+        if (isLagging) {
+            allocator.recordLag();
+        }
         long cost = requestCost;
         requestCost = 0;
         boolean isWithinCredit = allocator.recordRequest(

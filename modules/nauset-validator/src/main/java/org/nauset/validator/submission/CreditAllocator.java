@@ -33,8 +33,8 @@ public final class CreditAllocator {
     /** Each grant costs two packets and a signature in a unit, so a partial one has at least this fraction of the base cost. */
     private static final double MIN_GRANT_FRACTION = 0.25;
 
-    /** About ten payments. Renewals then cost a slow gateway one response per five. */
-    private static final long MIN_STANDING_COST = 4 << 10;
+    /** About five payments. With ten, the onset of an overload filled the sockets of validators with many slow gateways. */
+    private static final long MIN_STANDING_COST = 2048;
 
     /** Several rounds, because each unit makes room for a moment. */
     private static final long SHORTAGE_MILLIS = 1000;
@@ -70,6 +70,7 @@ public final class CreditAllocator {
 
     private long shortageEndMillis = Long.MIN_VALUE;
     private @Nullable Limit unitLimit;
+    private long lagEndMillis = Long.MIN_VALUE;
     private long overdraftCount;
 
     CreditAllocator(int ownIndex, Clock clock) {
@@ -85,10 +86,11 @@ public final class CreditAllocator {
                 : computeSharedCost();
     }
 
-    public synchronized CreditAccount openAccount(int memberIndex, CreditAccount.Listener listener) {
+    /** @param promisedLimit the highest initial limit that the gateway was told, which it may use although the limit has fallen */
+    public synchronized CreditAccount openAccount(int memberIndex, long promisedLimit, CreditAccount.Listener listener) {
         accountCount++;
         return new CreditAccount(
-                members.get(memberIndex), listener, getInitialLimit(memberIndex), clock.getMonotonicMillis());
+                members.get(memberIndex), listener, Math.max(promisedLimit, getInitialLimit(memberIndex)), clock.getMonotonicMillis());
     }
 
     /** Call once, after the account's last request. */
@@ -135,6 +137,13 @@ public final class CreditAllocator {
         return !account.isOverdrawn;
     }
 
+    /** Call while this validator is behind the cluster. If credit is scarce too, it grants none, because its receipts would be late. */
+    public synchronized void recordLag() {
+        if (hasShortage()) {
+            lagEndMillis = clock.getMonotonicMillis() + SHORTAGE_MILLIS;
+        }
+    }
+
     public synchronized boolean isOverdrawn(CreditAccount account) {
         return account.isOverdrawn;
     }
@@ -152,6 +161,9 @@ public final class CreditAllocator {
         Set<Limit> limits = EnumSet.noneOf(Limit.class);
         if (hasShortage() && loopDelay.isLate(clock.getMonotonicMillis())) {
             limits.add(Limit.CLIENT_CPU);
+        }
+        if (hasShortage() && window.isUplinkFull()) {
+            limits.add(Limit.UPLINK);
         }
         if (hasShortage() && (unitLimit != null || limits.isEmpty())) {
             limits.add(Objects.requireNonNullElse(unitLimit, Limit.FINALITY_LATENCY));
@@ -197,13 +209,13 @@ public final class CreditAllocator {
         long nowMillis = clock.getMonotonicMillis();
         loopDelay.recordUnit(nowMillis);
         boolean isLoopLate = loopDelay.isLate(nowMillis);
-        // A deficit while the event loops are late is their own result.
-        detector.recordLoad(load.newInstructionCount(), hasShortage() && !isLoopLate, nowMillis);
+        detector.recordLoad(load.newInstructionCount(), hasShortage(), nowMillis);
         detector.updateState(
                 hasShortage(),
                 isLoopLate || members.stream().anyMatch(member -> member.getWaitingCount() > 0 && !member.isHoarding()),
                 isLoopLate || unitLimit != null || latencyMillis > SATURATED_LATENCY_MILLIS);
-        window.recordRound(load.newPayloadBytes(), latencyMillis, detector.getState(), nowMillis);
+        OverloadDetector.State state = detector.getState();
+        window.recordRound(load, latencyMillis, isLoopLate && state == OverloadDetector.State.USUAL ? OverloadDetector.State.SURGE : state, nowMillis);
         for (MemberCredit member : members) {
             member.waitStartMillis =
                     member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
@@ -340,12 +352,18 @@ public final class CreditAllocator {
     }
 
     private Credit.Supply getShortageSupply(MemberCredit member) {
+        if (clock.getMonotonicMillis() < lagEndMillis) {
+            return Credit.Supply.LAGGING;
+        }
         boolean exceedsShare = member.relativeRate > 1 || clock.getMonotonicMillis() < member.excessEndMillis;
         return detector.isOverloaded() && exceedsShare ? Credit.Supply.OVERLOADED : Credit.Supply.SCARCE;
     }
 
     /** What the member could be granted if no other member had an unused grant. */
     private long computeRoom(MemberCredit member) {
+        if (clock.getMonotonicMillis() < lagEndMillis) {
+            return 0;
+        }
         double limitFactor = 1 + MAX_HEADROOM_FRACTION * Math.max(0, 1 - member.relativeRate);
         double room = window.computeRoom(limitFactor);
         if (member.isOwn && member.relativeRate < 1) {

@@ -18,6 +18,8 @@ public record CreditStatistics(long windowCost, long usedCost, long overdraftCou
         VERIFICATION_CPU,
         /** Units are as large as the genesis allows. */
         UNIT_SIZE,
+        /** Own units use up the link to the other validators. */
+        UPLINK,
         /** Units have room, but take so long to become final that the window is full. */
         FINALITY_LATENCY
     }

@@ -1,5 +1,6 @@
 package org.nauset.validator.submission;
 
+import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.validator.submission.OverloadDetector.State;
 
@@ -14,6 +15,15 @@ final class CreditWindow {
     /** The window is the base cost plus this much of the final rate, so it grows while the latency is lower. */
     private static final double WINDOW_MILLIS = 1100;
 
+    /** Under overload, a full uplink scales the window by this. What exceeds that only waits in the send queues, and delays the votes too. */
+    private static final double UPLINK_FACTOR = 0.6;
+
+    /** The smaller window itself relieves the uplink for a moment. */
+    private static final long UPLINK_HOLD_MILLIS = 3000;
+
+    /** Unless the uplink is full, the base cost counts this often, so the window also grows at the latency of a slow disk. */
+    private static final int BASE_FACTOR = 2;
+
     /** At the usual load the window is this much larger, so that a failover or slow rounds do not fill it. */
     private static final double USUAL_FACTOR = 8;
 
@@ -22,6 +32,9 @@ final class CreditWindow {
 
     /** About two rounds of a full window. */
     private static final double INTAKE_FRACTION = 0.35;
+
+    /** Slow rounds leave time for grants. A window that few large units use up would make them slower still, and oscillate. */
+    private static final double SLOW_INTAKE_FRACTION = 0.17;
 
     /** Enough to fill the next unit while grants are on their way. */
     private static final double MAX_INTAKE_UNIT_COUNT = 1.2;
@@ -61,6 +74,7 @@ final class CreditWindow {
     private long blockMillis;
     private long unitMillis;
     private long latencyMillis;
+    private long uplinkFullEndMillis = Long.MIN_VALUE;
     private State state = State.USUAL;
 
     CreditWindow(long nowMillis) {
@@ -76,6 +90,10 @@ final class CreditWindow {
 
     long getBaseCost() {
         return Math.min(MAX_BASE_COST, maxUnitBytes);
+    }
+
+    boolean isUplinkFull() {
+        return unitMillis < uplinkFullEndMillis;
     }
 
     long getOutstandingCost() {
@@ -97,9 +115,9 @@ final class CreditWindow {
         delayedCost = costPerUnitByte * queue.getDelayedCost();
     }
 
-    /** @param payloadBytes of all validators' units since the previous call */
-    void recordRound(long payloadBytes, long latencyMillis, State state, long nowMillis) {
-        meanUnitRate.recordAmount((double) payloadBytes / validatorCount, (double) (nowMillis - unitMillis));
+    void recordRound(ClusterLoad load, long latencyMillis, State state, long nowMillis) {
+        meanUnitRate.recordAmount((double) load.newPayloadBytes() / validatorCount, (double) (nowMillis - unitMillis));
+        uplinkFullEndMillis = load.isUplinkFull() ? nowMillis + UPLINK_HOLD_MILLIS : uplinkFullEndMillis;
         unitMillis = nowMillis;
         this.latencyMillis = latencyMillis;
         this.state = state;
@@ -119,7 +137,7 @@ final class CreditWindow {
         return switch (state) {
             case USUAL -> USUAL_FACTOR * computeOverloadWindowCost();
             case SURGE -> computeSurgeWindowCost();
-            case OVERLOAD -> computeOverloadWindowCost();
+            case OVERLOAD -> (isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost();
         };
     }
 
@@ -129,7 +147,7 @@ final class CreditWindow {
 
     /** A validator without traffic of its own gets the mean validator's window, because gateways may fail over to it. */
     private double computeOverloadWindowCost() {
-        return getBaseCost()
+        return getBaseCost() * (isUplinkFull() ? 1 : BASE_FACTOR)
                 + WINDOW_MILLIS * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
     }
 
@@ -137,7 +155,7 @@ final class CreditWindow {
     double computeRoom(double limitFactor) {
         double windowCost = limitFactor * computeWindowCost();
         double intakeCost = Math.min(
-                INTAKE_FRACTION * windowCost,
+                (state == State.OVERLOAD && latencyMillis > WINDOW_MILLIS ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION) * windowCost,
                 limitFactor * unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
         return Math.min(delayedCost, INTAKE_FRACTION * windowCost)
                 + Math.min(windowCost - outstandingCost, intakeCost - queuedCost);

@@ -27,6 +27,9 @@ final class OverloadDetector {
     /** The time to catch up, as a multiple of the deficit. That suffices up to two thirds of the capacity. */
     private static final double RECOVERY_FACTOR = 2;
 
+    /** Added for the part beyond MIN_DEFICIT_MILLIS. Liars keep rounds slow for 10 s, and resends hide the deficit. */
+    private static final double STALL_RECOVERY_FACTOR = 16;
+
     /** A backlog that has not drained after this time with blocks is an overload, whatever began it. */
     private static final long MAX_RECOVERY_MILLIS = 12_000;
 
@@ -103,7 +106,7 @@ final class OverloadDetector {
         if (deficitMillis >= MIN_DEFICIT_MILLIS) {
             recoveryEndMillis = Math.max(
                     recoveryEndMillis,
-                    nowMillis + Math.min(MAX_RECOVERY_MILLIS, (long) (RECOVERY_FACTOR * deficitMillis)));
+                    nowMillis + Math.min(MAX_RECOVERY_MILLIS, (long) (RECOVERY_FACTOR * deficitMillis + STALL_RECOVERY_FACTOR * (deficitMillis - MIN_DEFICIT_MILLIS))));
             backlogEndMillis = unitIntervalMillis >= MIN_PAUSE_MILLIS ? recoveryEndMillis : backlogEndMillis;
         }
         usualRate.recordAmount((double) instructionCount, (double) unitIntervalMillis);

@@ -35,7 +35,11 @@ final class CreditAllocatorTest {
         int repaymentCount;
 
         Stream(int memberIndex) {
-            account = allocator.openAccount(memberIndex, this);
+            this(memberIndex, 0);
+        }
+
+        Stream(int memberIndex, long promisedLimit) {
+            account = allocator.openAccount(memberIndex, promisedLimit, this);
         }
 
         boolean sendPayments(int count, CreditRequest request) {
@@ -252,6 +256,60 @@ final class CreditAllocatorTest {
         assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.SCARCE);
         assertThat(stream.getCredit()).isEqualTo(1);
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.CLIENT_CPU);
+    }
+
+    @Test
+    void honorsTheInitialLimitOfAnEarlierStatus() {
+        long promisedLimit = allocator.getInitialLimit(1);
+        fillWindow();
+        new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        assertThat(new Stream(1, promisedLimit).sendPayments(3, CreditRequest.getDefaultInstance())).isTrue();
+        assertThat(new Stream(1).sendPayments(3, CreditRequest.getDefaultInstance())).isFalse();
+    }
+
+    @Test
+    void grantsNothingWhileItLagsDuringAShortage() {
+        allocator.recordLag();
+        assertThat(new Stream(1).requestCredit(PAYMENT_COST, false).getSupply()).isEqualTo(Supply.STANDING);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        allocator.recordLag();
+        emptyWindow();
+        runRounds(500, USUAL_ROUND_COUNT);
+        assertThat(stream.getSupply()).isEqualTo(Supply.LAGGING);
+        assertThat(stream.getCredit()).isZero();
+        runRounds(600, USUAL_ROUND_COUNT);
+
+        assertThat(stream.getCredit()).isPositive();
+    }
+
+    @Test
+    void reportsNoOverloadInSlowRoundsThatMakeTheEventLoopsLate() {
+        runRounds(20_000, USUAL_ROUND_COUNT);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+        assertThat(allocator.tryStartLoopProbe()).isTrue();
+
+        runRounds(1000, 0);
+        runRounds(8000, 3 * USUAL_ROUND_COUNT / 2);
+
+        assertThat(stream.credits).extracting(Credit::getSupply).containsOnly(Supply.SCARCE);
+    }
+
+    @Test
+    void shrinksTheWindowOfAnOverloadIfTheUplinkIsFull() {
+        runRounds(20_000, USUAL_ROUND_COUNT);
+        fillWindow();
+        new Stream(1).requestCredit(PAYMENT_COST, false);
+        runRounds(500, 10 * USUAL_ROUND_COUNT);
+        long windowCost = allocator.getStatistics().windowCost();
+
+        allocator.recordRound(new ClusterLoad(0, 0, 0, 0).withFullUplink(), 1000);
+
+        assertThat(allocator.getStatistics().windowCost()).isLessThan(windowCost / 2);
+        assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
     }
 
     /** Also beyond the headroom of light members. */

@@ -27,6 +27,7 @@ final class CreditRequester {
     private final LinkPool pool;
     private final OverloadMonitor overload;
     private final RandomGenerator random;
+    private final long startMillis;
     private final SlidingCounter recentCost =
             new SlidingCounter(LOOKAHEAD_PERIOD_COUNT, LOOKAHEAD_MILLIS / LOOKAHEAD_PERIOD_COUNT);
     private final SlidingCounter usualCost = new SlidingCounter(USUAL_PERIOD_COUNT, LOOKAHEAD_MILLIS);
@@ -36,7 +37,8 @@ final class CreditRequester {
 
     private long sendMillis = ClusterTiming.DISTANT_PAST;
 
-    CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random) {
+    CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random, long startMillis) {
+        this.startMillis = startMillis;
         this.pool = pool;
         this.overload = overload;
         this.random = random;
@@ -53,8 +55,19 @@ final class CreditRequester {
 
     /** A surge of many gateways exhausts the validators before any statement or block can show it. */
     boolean isSurge(long nowMillis) {
+        long periodCount = Math.min(USUAL_PERIOD_COUNT, 1 + (nowMillis - startMillis) / LOOKAHEAD_MILLIS);
         return recentCost.getSum(nowMillis)
-                > MIN_REQUEST_COST + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / USUAL_PERIOD_COUNT;
+                > MIN_REQUEST_COST + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / periodCount;
+    }
+
+    /** True under overload, and shortly after a link has lacked credit in a surge, or with a claim of overload. */
+    boolean suspectsOverload(long nowMillis) {
+        return overload.isOverloaded(nowMillis) || nowMillis - exhaustionMillis < CREDIT_VALIDITY_MILLIS;
+    }
+
+    /** Call when the primary renews its standing credit. */
+    void clearSuspicion() {
+        exhaustionMillis = ClusterTiming.DISTANT_PAST;
     }
 
     /** True if most open requests are at validators that have reported a shortage, and so respond. */
@@ -101,7 +114,7 @@ final class CreditRequester {
         if (waitedMillis < 0 || candidates.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        boolean isOverloaded = overload.isOverloaded(nowMillis);
+        boolean isOverloaded = suspectsOverload(nowMillis);
         if (isOverloaded) {
             Collections.rotate(candidates, random.nextInt(candidates.size()));
         }

@@ -56,6 +56,10 @@ final class LinkCredit {
         return hasStream && (updateMillis >= minMillis || (hasOpenRequest && !isStanding())) ? supply : null;
     }
 
+    boolean isLagging(long nowMillis) {
+        return findStatement(nowMillis - FlowParameters.CLAIM_VALIDITY_MILLIS) == Credit.Supply.LAGGING && !hasCredit();
+    }
+
     boolean hasOpenRequest() {
         return hasOpenRequest;
     }

@@ -88,6 +88,9 @@ final class LinkSelector {
 
     /** Makes link the primary unless the present one is at least as near. */
     void offerPrimary(Link link, long nowMillis) {
+        if (link.credit.isLagging(nowMillis)) {
+            return;
+        }
         if (primary == null) {
             searchEndMillis = nowMillis;
         }
@@ -177,6 +180,10 @@ final class LinkSelector {
                     && envelope.findCopy(link) == null
                     && link.window.hasRoomForRun(nowMillis)
                     && requester.checkCredit(link, envelope, nowMillis));
+        }
+        if (runLink == null && requester.suspectsOverload(nowMillis) && (!envelope.wasSent || pool.findNearest(Link::isReady) != null)) {
+            // Waiting for a grant is better than a probable loss.
+            return null;
         }
         if (runLink == null && usesSuspects) {
             runLink = selectSuspect(envelope, nowMillis);
@@ -326,6 +333,10 @@ final class LinkSelector {
 
     /** A link that has not recently included an envelope gets only a few, so a busy gateway tries many links at once. */
     private boolean isWithinRiskLimit(Link link, long nowMillis) {
+        if (!isOrdered && link.credit.isStanding() && requester.suspectsOverload(nowMillis)) {
+            // Standing credit amid an overload is probably a censor's.
+            return link.window.getInFlightBytes() < FlowParameters.MIN_REQUEST_COST || isProven(link, nowMillis);
+        }
         return isOrdered
                 || link.window.isNearlyEmpty()
                 || isProven(link, nowMillis)

@@ -69,12 +69,12 @@ final class OverloadMonitor {
         }
     }
 
-    /** Whether at least two links state such a supply, and more than state another. */
+    /** Whether at least two links state such a supply, and more than state another. Faulty and lagging ones do not count. */
     static boolean hasMajority(LinkPool pool, Predicate<Credit.Supply> filter, long nowMillis) {
         int matchCount = 0;
         int otherCount = 0;
         for (Link link : pool.getLinks()) {
-            Credit.Supply supply = link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
+            Credit.Supply supply = link.getState() == Link.State.FAULTY || link.credit.isLagging(nowMillis) ? null : link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
             if (supply != null && filter.test(supply)) {
                 matchCount++;
             } else if (supply != null) {

@@ -100,7 +100,7 @@ public final class Router {
                 this::handleClosedLink);
         sender = new RequestSender(ports, listener::handleEvent);
         overload = new OverloadMonitor();
-        requester = new CreditRequester(pool, overload, ports.getRandom());
+        requester = new CreditRequester(pool, overload, ports.getRandom(), ports.getMillis());
         selector = new LinkSelector(pool, timing, envelopes, requester, ports.getRandom(), isOrdered);
         lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
     }
@@ -389,7 +389,7 @@ public final class Router {
                 nowMillis);
         timing.setCreditState(
                 overload.isOverloaded(nowMillis),
-                OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
+requester.suspectsOverload(nowMillis) || OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
         long requestMillis = requester.requestCredit(
                 envelopes.getQueuedCost() + waiting.getCost(),
                 waitedMillis,
@@ -556,6 +556,11 @@ public final class Router {
             link.inputMillis = nowMillis;
             if (response.hasCredit()) {
                 link.credit.recordCredit(response.getCredit(), nowMillis);
+                if (link.credit.isLagging(nowMillis)) {
+                    selector.leaveLink(link);
+                } else if (link.credit.isStanding() && link.equals(selector.findPrimary())) {
+                    requester.clearSuspicion();
+                }
             }
             for (EnvelopeResult result : response.getResultsList()) {
                 EnvelopeCopy copy = result.hasError() ? envelopes.rejectCopy(link, result) : null;

@@ -207,7 +207,7 @@ class AdmissionTest {
         }
         runFor(1500);
 
-        assertThat(results).allMatch(result -> result.getNow(null).outcome().isDone());
+        assertThat(results.stream().filter(result -> result.getNow(null).outcome().isDone()).count()).isEqualTo(1000);
         assertThat(ports.listSignedEnvelopes()).hasSizeLessThanOrEqualTo(110);
     }
 

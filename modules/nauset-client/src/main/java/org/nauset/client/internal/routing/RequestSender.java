@@ -25,6 +25,8 @@ final class RequestSender {
     /** Bounded by the links' windows. */
     private final Queue<UnsentRequest> requests = new ArrayDeque<>();
 
+    private boolean wasSigningSlow;
+
     /** @param eventHandler must cause a call of {@link #sendSignedRequests} */
     RequestSender(GatewayPorts ports, Runnable eventHandler) {
         this.ports = ports;
@@ -51,7 +53,7 @@ final class RequestSender {
 
     /** True while the key is slow. What waits meanwhile can still be refused, and can share the next envelope. */
     boolean isSigningLate(long nowMillis) {
-        return !requests.isEmpty() && nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS;
+        return !requests.isEmpty() && (wasSigningSlow || nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS);
     }
 
     /** @throws java.util.concurrent.CompletionException if the key has failed */
@@ -59,6 +61,9 @@ final class RequestSender {
         while (!requests.isEmpty() && requests.element().signingResult().isDone()) {
             UnsentRequest unsent = requests.remove();
             List<Envelope> signed = unsent.signingResult().join();
+            if (!signed.isEmpty()) {
+                wasSigningSlow = nowMillis - unsent.startMillis() >= FlowParameters.SIGNING_MILLIS;
+            }
             for (int index = 0; index < signed.size(); index++) {
                 unsent.unsignedEnvelopes().get(index).signedEnvelope = signed.get(index);
             }

@@ -58,6 +58,22 @@ class GatewayStateMachineTest {
     }
 
     @Test
+    void advancesItsHeightWithoutReceiptsOnlyWhileItAwaitsCredit() {
+        first.openSession();
+        first.submit("a", "pay");
+        first.submit("b", "pay");
+        long height = database.getHolderHeight().orElseThrow();
+        ledger.orderRow(first.sentRows.get(0));
+
+        first.runStep();
+        assertThat(database.getHolderHeight()).hasValue(height);
+        first.isAwaitingCredit = true;
+        first.runStep();
+
+        assertThat(database.getHolderHeight().orElseThrow()).isGreaterThan(height);
+    }
+
+    @Test
     void reportsAnUndeliverableInstruction() {
         first.openSession();
         CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");

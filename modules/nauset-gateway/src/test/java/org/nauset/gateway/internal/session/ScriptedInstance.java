@@ -44,6 +44,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     long wallOffsetMillis;
     boolean isIsolated;
+    boolean isAwaitingCredit;
 
     private final ScriptedLedger ledger;
     private final RequestSecret secret;
@@ -167,7 +168,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public GatewayStatistics getStatistics() {
-        return new GatewayStatistics(0, 100, 0, 0, 0, 0, 1, 0, false);
+        return new GatewayStatistics(0, 100, 0, 0, 0, 0, 1, 0, isAwaitingCredit);
     }
 
     @Override

@@ -1,0 +1,60 @@
+package org.nauset.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nauset.simulator.model.ModelMeasurements.Summary;
+import org.nauset.simulator.model.ModelScenario.Incident;
+import org.nauset.simulator.model.ModelScenario.Network;
+import org.nauset.simulator.model.ModelVariation.CreditUse;
+import org.nauset.simulator.model.ModelVariation.LiarCredit;
+
+/** Validators and members that abuse credit or know none, and the synchronous call. */
+class CreditModelTest {
+    private static final long PROMISED_P99_MILLIS = 3000;
+
+    @ParameterizedTest
+    @EnumSource(names = {"WITHHELD", "MINIMAL"})
+    void liarsThatClaimAnOverloadCauseNoRefusal(LiarCredit credit) {
+        assertLatency(runScenario(Incident.MIXED, ModelVariation.NONE.withLiarCredit(credit)), 2000);
+    }
+
+    @Test
+    void membersThatHoardCreditDoNotDelayAFailover() {
+        assertLatency(runScenario(Incident.FREEZE, ModelVariation.NONE.withCreditUse(CreditUse.HOARDED)), 1500);
+    }
+
+    @Test
+    void failsOverAmongValidatorsThatKnowNoCredit() {
+        assertLatency(runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
+    }
+
+    @Test
+    void membersThatIgnoreCreditGainLittle() {
+        Summary summary = runScenario(Incident.HEAVY_OVERLOAD, ModelVariation.NONE.withCreditUse(CreditUse.IGNORED));
+
+        assertThat(summary.ignoringPercent()).as("%s", summary).isLessThanOrEqualTo(60);
+        assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    void synchronousCallKeepsThePromiseAfterTheOnset() {
+        Summary summary = runScenario(Incident.OVERLOAD, ModelVariation.NONE.withSynchronousSubmit());
+
+        assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    private static void assertLatency(Summary summary, long maxWindowMillis) {
+        assertThat(summary.windowP99Millis()).as("%s", summary).isLessThanOrEqualTo(maxWindowMillis);
+    }
+
+    private static Summary runScenario(Incident incident, ModelVariation variation) {
+        Summary summary = ModelCluster.runScenario(
+                new ModelScenario(incident, Network.ATLANTIC, 64, 10, false, true, 1).withVariation(variation));
+        assertThat(summary.unfinishedCount()).as("%s", summary).isZero();
+        assertThat(summary.refusedCount()).as("%s", summary).isZero();
+        return summary;
+    }
+}

@@ -24,6 +24,14 @@ final class CreditWindow {
     /** Unless the uplink is full, the base cost counts this often, so the window also grows at the latency of a slow disk. */
     private static final int BASE_FACTOR = 2;
 
+    /**
+     * Unless the event loops are late, the window holds this much of the usual rate. Otherwise a latency above WINDOW_MILLIS that
+     * the load has not caused would shrink it to the base cost.
+     */
+    private static final double USUAL_WINDOW_MILLIS = 2200;
+
+    private static final double USUAL_TIME_CONSTANT_MILLIS = 10_000;
+
     /** At the usual load the window is this much larger, so that a failover or slow rounds do not fill it. */
     private static final double USUAL_FACTOR = 8;
 
@@ -55,6 +63,8 @@ final class CreditWindow {
 
     private final DecayingRate ownFinalRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS);
     private final DecayingRate meanFinalRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS);
+    /** The mean validator's final rate before the present surge or overload. */
+    private final DecayingRate usualFinalRate = new DecayingRate(USUAL_TIME_CONSTANT_MILLIS);
     /** The bytes in the mean validator's units. They show a rising load a whole latency before blocks do. */
     private final DecayingRate meanUnitRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS / 2);
 
@@ -74,6 +84,7 @@ final class CreditWindow {
     private long blockMillis;
     private long unitMillis;
     private long latencyMillis;
+    private boolean isLoopLate;
     private long uplinkFullEndMillis = Long.MIN_VALUE;
     private State state = State.USUAL;
 
@@ -115,12 +126,13 @@ final class CreditWindow {
         delayedCost = costPerUnitByte * queue.getDelayedCost();
     }
 
-    void recordRound(ClusterLoad load, long latencyMillis, State state, long nowMillis) {
+    void recordRound(ClusterLoad load, long latencyMillis, State state, boolean isLoopLate, long nowMillis) {
         meanUnitRate.recordAmount((double) load.newPayloadBytes() / validatorCount, (double) (nowMillis - unitMillis));
         uplinkFullEndMillis = load.isUplinkFull() ? nowMillis + UPLINK_HOLD_MILLIS : uplinkFullEndMillis;
         unitMillis = nowMillis;
         this.latencyMillis = latencyMillis;
-        this.state = state;
+        this.state = isLoopLate && state == State.USUAL ? State.SURGE : state;
+        this.isLoopLate = isLoopLate;
     }
 
     void recordBlock(long cost, long nowMillis) {
@@ -130,6 +142,9 @@ final class CreditWindow {
         blockMillis = nowMillis;
         ownFinalRate.recordAmount(weight * newFinalCost, weight * gapMillis);
         meanFinalRate.recordAmount(weight * cost / validatorCount, weight * gapMillis);
+        if (state == State.USUAL) {
+            usualFinalRate.recordAmount((double) cost / validatorCount, (double) gapMillis);
+        }
         newFinalCost = 0;
     }
 
@@ -137,7 +152,7 @@ final class CreditWindow {
         return switch (state) {
             case USUAL -> USUAL_FACTOR * computeOverloadWindowCost();
             case SURGE -> computeSurgeWindowCost();
-            case OVERLOAD -> (isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost();
+            case OVERLOAD -> Math.max((isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost(), isLoopLate ? 0 : USUAL_WINDOW_MILLIS * usualFinalRate.getAmountPerMilli());
         };
     }
 

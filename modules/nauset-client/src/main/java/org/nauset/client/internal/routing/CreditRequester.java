@@ -114,8 +114,8 @@ final class CreditRequester {
         if (waitedMillis < 0 || candidates.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        boolean isOverloaded = suspectsOverload(nowMillis);
-        if (isOverloaded) {
+        boolean isSuspected = suspectsOverload(nowMillis);
+        if (isSuspected) {
             Collections.rotate(candidates, random.nextInt(candidates.size()));
         }
         // A link that sends a request anyway is asked without a further packet.
@@ -124,11 +124,13 @@ final class CreditRequester {
                 .setCost(Ints.saturatedCast(Longs.max(MIN_REQUEST_COST, waitingCost, recentCost.getSum(nowMillis))))
                 .setHasPriority(hasPriority)
                 .build();
-        long hedgeMillis = isOverloaded ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS;
+        long hedgeMillis = isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS;
         // Only a wait without progress shows that the asked links do not suffice.
-        long idleMillis = Math.min(waitedMillis, nowMillis - sendMillis);
+        // A suspicion is put to all links, because two may be liars.
+        boolean isPolling = isSuspected && !overload.isOverloaded(nowMillis);
+        long idleMillis = isPolling ? waitedMillis : Math.min(waitedMillis, nowMillis - sendMillis);
         long doubledCount = 1L << Math.min(Integer.SIZE, idleMillis / hedgeMillis);
-        long maxCount = (isOverloaded ? Math.min(doubledCount, OVERLOAD_REQUEST_COUNT) : doubledCount)
+        long maxCount = (isSuspected && !isPolling ? Math.min(doubledCount, OVERLOAD_REQUEST_COUNT) : doubledCount)
                 + (waitedMillis < hedgeMillis ? 0 : waitingCost / COST_PER_REQUEST);
         long remainingCount = maxCount - openCount;
         for (Link link : candidates) {

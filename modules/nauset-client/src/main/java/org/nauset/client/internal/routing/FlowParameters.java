@@ -24,7 +24,7 @@ public final class FlowParameters {
     static final long HEDGE_MILLIS = 100;
 
     /** Under overload every request waits, and each surplus grant costs a validator three packets. */
-    static final long OVERLOAD_HEDGE_MILLIS = 300;
+    static final long OVERLOAD_HEDGE_MILLIS = 200;
 
     /** Under overload, the primary and one other link are asked, which finds the validators that have room. */
     static final long OVERLOAD_REQUEST_COUNT = 2;

@@ -51,13 +51,18 @@ final class LinkCredit {
         return !isUnlimited() && updateMillis < minMillis;
     }
 
-    /** The supply, if a Submit stream has stated it since minMillis, or has not withdrawn a shortage for an open request. */
+    /** The supply, if the validator has stated it since minMillis, or has not withdrawn a shortage for an open request. */
     Credit.@Nullable Supply findStatement(long minMillis) {
-        return hasStream && (updateMillis >= minMillis || (hasOpenRequest && !isStanding())) ? supply : null;
+        return updateMillis >= minMillis || (hasOpenRequest && !isStanding()) ? supply : null;
     }
 
     boolean isLagging(long nowMillis) {
         return findStatement(nowMillis - FlowParameters.CLAIM_VALIDITY_MILLIS) == Credit.Supply.LAGGING && !hasCredit();
+    }
+
+    /** The age of the open request, or 0. */
+    long computeWaitedMillis(long nowMillis) {
+        return hasOpenRequest ? nowMillis - firstRequestMillis : 0;
     }
 
     boolean hasOpenRequest() {

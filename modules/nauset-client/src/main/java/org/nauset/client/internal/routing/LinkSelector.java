@@ -181,7 +181,7 @@ final class LinkSelector {
                     && link.window.hasRoomForRun(nowMillis)
                     && requester.checkCredit(link, envelope, nowMillis));
         }
-        if (runLink == null && requester.suspectsOverload(nowMillis) && (!envelope.wasSent || pool.findNearest(Link::isReady) != null)) {
+        if (runLink == null && expectsGrant(envelope, nowMillis)) {
             // Waiting for a grant is better than a probable loss.
             return null;
         }
@@ -210,6 +210,16 @@ final class LinkSelector {
             secondLink = primary == null ? selectReadyLink(envelope, runLink, nowMillis) : null;
         }
         return secondLink;
+    }
+
+    /** True if a link that is not suspect lacks only credit, and has not had a timeout to grant it; under overload, four. */
+    private boolean expectsGrant(SendHistory envelope, long nowMillis) {
+        long timeoutMillis = timing.getTimeoutMillis();
+        boolean extendsTimeout = timing.isOverloaded() && nowMillis - envelope.startMillis < 4 * timeoutMillis;
+        return pool.findNearest(link -> link.isReady()
+                        && link.credit.isNeeded
+                        && (extendsTimeout || link.credit.computeWaitedMillis(nowMillis) < timeoutMillis))
+                != null;
     }
 
     /** An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. */

@@ -21,6 +21,7 @@ final class OverloadMonitor {
     private final SlidingCounter recentReceipts =
             new SlidingCounter(RATE_PERIOD_COUNT, PROMISED_LATENCY_MILLIS / RATE_PERIOD_COUNT);
 
+    private long claimStartMillis;
     private long claimEndMillis = ClusterTiming.DISTANT_PAST;
     private long growthEndMillis = ClusterTiming.DISTANT_PAST;
 
@@ -35,6 +36,11 @@ final class OverloadMonitor {
 
     boolean isOverloaded(long nowMillis) {
         return nowMillis < Math.max(claimEndMillis, growthEndMillis);
+    }
+
+    /** True if claims have lasted for the promised latency without a receipt. All links may then be liars. */
+    boolean isStarved(long nowMillis) {
+        return nowMillis < claimEndMillis && nowMillis - claimStartMillis >= PROMISED_LATENCY_MILLIS && recentReceipts.getSum(nowMillis) == 0;
     }
 
     /** When the overload ends without further evidence, or Long.MAX_VALUE if there is none. */
@@ -65,6 +71,7 @@ final class OverloadMonitor {
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
         if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS)
                 && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
+            claimStartMillis = nowMillis < claimEndMillis ? claimStartMillis : nowMillis;
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
     }

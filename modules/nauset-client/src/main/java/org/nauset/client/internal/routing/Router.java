@@ -463,6 +463,9 @@ requester.suspectsOverload(nowMillis) || OverloadMonitor.hasMajority(pool, suppl
 
     private LinkPool.Demand computeDemand(long waitedMillis, long silenceMillis) {
         long timeoutMillis = timing.getTimeoutMillis();
+        if (overload.isStarved(ports.getMillis())) {
+            return LinkPool.Demand.REPLACEMENT;
+        }
         if (waitedMillis >= timeoutMillis
                 && waitedMillis < MAX_DEFERRAL_MILLIS
                 && silenceMillis < SILENT_TIMEOUT_COUNT * timeoutMillis

@@ -224,6 +224,21 @@ class AdmissionTest {
         assertThat(gateway.getStatistics().primaryValidatorIndex()).isPositive();
     }
 
+    @Test
+    void replacesLinksThatAllClaimAnOverloadAndDeliverNothing() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        List<Integer> liars = ports.listConnectedValidators();
+        ports.setSupplies(validatorIndex -> liars.contains(validatorIndex) ? Supply.OVERLOADED : Supply.STANDING);
+
+        for (int index = 0; index < 100; index++) {
+            submitInstructions(gateway, 1);
+            runFor(100);
+        }
+        runFor(1000);
+
+        assertThat(results.subList(80, 100)).allMatch(result -> !result.isCompletedExceptionally() && result.isDone());
+    }
+
     /** Returns once it has all of its links. */
     private Gateway openGateway(GatewaySettings settings, Supply supply) {
         ports.setCapacity(1000);

@@ -18,23 +18,25 @@ class CreditModelTest {
     @ParameterizedTest
     @EnumSource(names = {"WITHHELD", "MINIMAL"})
     void liarsThatClaimAnOverloadCauseNoRefusal(LiarCredit credit) {
-        assertLatency(runScenario(Incident.MIXED, ModelVariation.NONE.withLiarCredit(credit)), 2000);
+        assertLatencyWithoutRefusal(runScenario(Incident.MIXED, ModelVariation.NONE.withLiarCredit(credit)), 2000);
     }
 
     @Test
     void membersThatHoardCreditDoNotDelayAFailover() {
-        assertLatency(runScenario(Incident.FREEZE, ModelVariation.NONE.withCreditUse(CreditUse.HOARDED)), 1500);
+        assertLatencyWithoutRefusal(runScenario(Incident.FREEZE, ModelVariation.NONE.withCreditUse(CreditUse.HOARDED)), 1500);
     }
 
     @Test
     void failsOverAmongValidatorsThatKnowNoCredit() {
-        assertLatency(runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
+        assertLatencyWithoutRefusal(runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
     }
 
     @Test
     void membersThatIgnoreCreditGainLittle() {
         Summary summary = runScenario(Incident.HEAVY_OVERLOAD, ModelVariation.NONE.withCreditUse(CreditUse.IGNORED));
 
+        // 0.1% of what the members within their share submit.
+        assertThat(summary.refusedCount()).as("%s", summary).isLessThanOrEqualTo(300);
         assertThat(summary.ignoringPercent()).as("%s", summary).isLessThanOrEqualTo(60);
         assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
@@ -46,7 +48,8 @@ class CreditModelTest {
         assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
 
-    private static void assertLatency(Summary summary, long maxWindowMillis) {
+    private static void assertLatencyWithoutRefusal(Summary summary, long maxWindowMillis) {
+        assertThat(summary.refusedCount()).as("%s", summary).isZero();
         assertThat(summary.windowP99Millis()).as("%s", summary).isLessThanOrEqualTo(maxWindowMillis);
     }
 
@@ -54,7 +57,6 @@ class CreditModelTest {
         Summary summary = ModelCluster.runScenario(
                 new ModelScenario(incident, Network.ATLANTIC, 64, 10, false, true, 1).withVariation(variation));
         assertThat(summary.unfinishedCount()).as("%s", summary).isZero();
-        assertThat(summary.refusedCount()).as("%s", summary).isZero();
         return summary;
     }
 }

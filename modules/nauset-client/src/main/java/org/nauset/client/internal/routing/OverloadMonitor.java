@@ -69,11 +69,21 @@ final class OverloadMonitor {
      * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
-        if (waitedMillis >= (isOverloaded(nowMillis) ? 0 : CLAIM_WAIT_MILLIS)
+        if (waitedMillis >= 0
+ && (isOverloaded(nowMillis) || (waitedMillis >= CLAIM_WAIT_MILLIS && !hasRefutation(pool, nowMillis)))
                 && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
             claimStartMillis = nowMillis < claimEndMillis ? claimStartMillis : nowMillis;
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
+    }
+
+    /** A link that is neither suspect nor silent has standing credit, which only the gateway's own caution has left unused. */
+    private static boolean hasRefutation(LinkPool pool, long nowMillis) {
+        return pool.findNearest(link -> link.isReady()
+                        && link.credit.isStanding()
+                        && link.credit.hasCredit()
+                        && link.credit.computeWaitedMillis(nowMillis) + link.computeSilenceMillis(nowMillis) < CLAIM_WAIT_MILLIS)
+                != null;
     }
 
     /** Whether at least two links state such a supply, and more than state another. Faulty and lagging ones do not count. */

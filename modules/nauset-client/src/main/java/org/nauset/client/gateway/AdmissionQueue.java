@@ -1,6 +1,5 @@
 package org.nauset.client.gateway;
 
-import org.nauset.client.internal.routing.FlowParameters;
 import static org.nauset.client.internal.routing.FlowParameters.ADMISSION_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.MAX_ADMISSION_MILLIS;
 
@@ -11,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.internal.routing.FlowParameters;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
@@ -75,7 +75,9 @@ final class AdmissionQueue {
 
     /** Updates which offers are overdue, and removes those that must be refused. */
     synchronized List<Offer> removeExpired(boolean isOverloaded, long nowMillis) {
-        while (!timely.isEmpty() && nowMillis - timely.element().arrivalMillis() >= (isOverloaded ? FlowParameters.OVERLOAD_ADMISSION_MILLIS : ADMISSION_MILLIS)) {
+        while (!timely.isEmpty()
+                && nowMillis - timely.element().arrivalMillis()
+                        >= (isOverloaded ? FlowParameters.OVERLOAD_ADMISSION_MILLIS : ADMISSION_MILLIS)) {
             overdue.add(timely.remove());
         }
         List<Offer> expired = new ArrayList<>(0);

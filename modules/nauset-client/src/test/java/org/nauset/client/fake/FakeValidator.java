@@ -205,7 +205,6 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
         this.maxQueuedCount = maxQueuedCount;
     }
 
-
     public void setStatusFilter(UnaryOperator<ValidatorStatus.Builder> filter) {
         statusFilter = filter;
     }

@@ -237,17 +237,17 @@ public final class FullClusterPorts extends StalledClusterPorts {
                 Bytes.EMPTY);
         for (int count = 0; count < capacityPerSecond * BLOCK_INTERVAL_MILLIS / 1000 && hasDueEnvelope(); count++) {
             Envelope envelope = queue.remove().envelope();
-for (int index = 0; index < envelope.getPayloads().size(); index++) {
-            EntryLeaf leaf = new EntryLeaf(
-                    0,
-                    EntryKind.INSTRUCTION,
-                    0,
-                    Digest.ZERO,
-                    receipts.size(),
-                    envelope.getFirstSequence() + index,
-                    EntryLeaf.computePayloadDigest(envelope.getPayloads().get(index)));
-            receipts.add(new Receipt(leaf, Bytes.EMPTY, checkpoint));
-}
+            for (int index = 0; index < envelope.getPayloads().size(); index++) {
+                EntryLeaf leaf = new EntryLeaf(
+                        0,
+                        EntryKind.INSTRUCTION,
+                        0,
+                        Digest.ZERO,
+                        receipts.size(),
+                        envelope.getFirstSequence() + index,
+                        EntryLeaf.computePayloadDigest(envelope.getPayloads().get(index)));
+                receipts.add(new Receipt(leaf, Bytes.EMPTY, checkpoint));
+            }
         }
         List.copyOf(streamOrdinals.keySet()).forEach(this::sendBlock);
     }

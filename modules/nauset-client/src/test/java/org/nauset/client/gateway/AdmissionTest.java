@@ -207,7 +207,10 @@ class AdmissionTest {
         }
         runFor(1500);
 
-        assertThat(results.stream().filter(result -> result.getNow(null).outcome().isDone()).count()).isEqualTo(1000);
+        assertThat(results.stream()
+                        .filter(result -> result.getNow(null).outcome().isDone())
+                        .count())
+                .isEqualTo(1000);
         assertThat(ports.listSignedEnvelopes()).hasSizeLessThanOrEqualTo(110);
     }
 

@@ -10,7 +10,11 @@ package org.nauset.consensus.port;
  * @param isUplinkFull true if own envelopes exceed their part of this validator's uplink
  */
 public record ClusterLoad(
-        long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis, boolean isUplinkFull) {
+        long newEnvelopeCount,
+        long newInstructionCount,
+        long newPayloadBytes,
+        long mergeDelayMillis,
+        boolean isUplinkFull) {
     public ClusterLoad(long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis) {
         this(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, false);
     }

@@ -82,7 +82,9 @@ public final class CreditAbuse {
         @Override
         public void handleStatus(@Nullable GatewayStatus status) {
             inner.handleStatus(
-                    status == null ? null : status.toBuilder().clearInitialCredit().build());
+                    status == null
+                            ? null
+                            : status.toBuilder().clearInitialCredit().build());
         }
 
         @Override

@@ -1,8 +1,8 @@
 package org.nauset.simulator.scenario;
 
-import java.util.List;
 import static org.nauset.simulator.scenario.RangeChecks.checkRange;
 
+import java.util.List;
 import org.nauset.client.ClientConfig;
 
 /**
@@ -12,7 +12,11 @@ import org.nauset.client.ClientConfig;
  * @param creditIgnoringMembers their gateways send without credit
  * @param creditHoardingMembers each of their gateways also requests all the credit of one validator, and uses none
  */
-public record ClientSettings(int maxInFlightInstructions, int gatewaysPerContext, List<Integer> creditIgnoringMembers, List<Integer> creditHoardingMembers) {
+public record ClientSettings(
+        int maxInFlightInstructions,
+        int gatewaysPerContext,
+        List<Integer> creditIgnoringMembers,
+        List<Integer> creditHoardingMembers) {
     public ClientSettings {
         creditIgnoringMembers = List.copyOf(creditIgnoringMembers);
         creditHoardingMembers = List.copyOf(creditHoardingMembers);

@@ -1,6 +1,5 @@
 package org.nauset.simulator.scenario;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.Resources;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.file.ConfigException;

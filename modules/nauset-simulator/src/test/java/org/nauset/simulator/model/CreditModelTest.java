@@ -23,12 +23,14 @@ class CreditModelTest {
 
     @Test
     void membersThatHoardCreditDoNotDelayAFailover() {
-        assertLatencyWithoutRefusal(runScenario(Incident.FREEZE, ModelVariation.NONE.withCreditUse(CreditUse.HOARDED)), 1500);
+        assertLatencyWithoutRefusal(
+                runScenario(Incident.FREEZE, ModelVariation.NONE.withCreditUse(CreditUse.HOARDED)), 1500);
     }
 
     @Test
     void failsOverAmongValidatorsThatKnowNoCredit() {
-        assertLatencyWithoutRefusal(runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
+        assertLatencyWithoutRefusal(
+                runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
     }
 
     @Test

@@ -237,7 +237,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
         GatewayStatus.Builder builder = GatewayStatus.newBuilder();
         if (cluster.scenario.usesCredit(gateway.memberIndex)) {
             builder.setInitialCredit(getAllocator().getInitialLimit(gateway.memberIndex));
- promisedLimit = Math.max(promisedLimit, builder.getInitialCredit());
+            promisedLimit = Math.max(promisedLimit, builder.getInitialCredit());
         }
         GatewayStatus status = validator.isCurrent() ? builder.build() : null;
         sendToGateway(() -> listener.handleStatus(status));

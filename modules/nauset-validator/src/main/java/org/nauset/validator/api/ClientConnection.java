@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.AuthenticationToken;
 import org.nauset.protocol.api.Caller;
@@ -83,6 +83,7 @@ final class ClientConnection {
     private int badSignatureCount;
     /** The Submit streams that have overdrawn their credit. */
     private int suspensionCount;
+
     private final AtomicLong promisedCredit = new AtomicLong();
 
     private @Nullable SuspendedRead suspendedRead;

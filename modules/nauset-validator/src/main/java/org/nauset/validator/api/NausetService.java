@@ -143,7 +143,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                         status.setInitialCredit(context.submissionQueue()
                                 .getCredit()
                                 .getInitialLimit(session.caller().memberIndex()));
- session.connection().recordPromisedCredit(status.getInitialCredit());
+                        session.connection().recordPromisedCredit(status.getInitialCredit());
                     }
                     if (request.getListFinalSequences()) {
                         status.setFinalSequences(ByteString.copyFrom(context.clients()

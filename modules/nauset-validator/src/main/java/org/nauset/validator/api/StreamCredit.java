@@ -25,7 +25,8 @@ final class StreamCredit implements CreditAccount.Listener {
         this.allocator = allocator;
         this.responses = responses;
         connection = responses.getSession().connection();
-        account = allocator.openAccount(responses.getSession().caller().memberIndex(), connection.takePromisedCredit(), this);
+        account = allocator.openAccount(
+                responses.getSession().caller().memberIndex(), connection.takePromisedCredit(), this);
         CallSession.runAtEndOfCall(() -> connection.scheduleTask(this::closeAccount, 0));
     }
 

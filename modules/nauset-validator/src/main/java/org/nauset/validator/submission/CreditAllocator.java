@@ -87,10 +87,14 @@ public final class CreditAllocator {
     }
 
     /** @param promisedLimit the highest initial limit that the gateway was told, which it may use although the limit has fallen */
-    public synchronized CreditAccount openAccount(int memberIndex, long promisedLimit, CreditAccount.Listener listener) {
+    public synchronized CreditAccount openAccount(
+            int memberIndex, long promisedLimit, CreditAccount.Listener listener) {
         accountCount++;
         return new CreditAccount(
-                members.get(memberIndex), listener, Math.max(promisedLimit, getInitialLimit(memberIndex)), clock.getMonotonicMillis());
+                members.get(memberIndex),
+                listener,
+                Math.max(promisedLimit, getInitialLimit(memberIndex)),
+                clock.getMonotonicMillis());
     }
 
     /** Call once, after the account's last request. */

@@ -152,7 +152,10 @@ final class CreditWindow {
         return switch (state) {
             case USUAL -> USUAL_FACTOR * computeOverloadWindowCost();
             case SURGE -> computeSurgeWindowCost();
-            case OVERLOAD -> Math.max((isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost(), isLoopLate ? 0 : USUAL_WINDOW_MILLIS * usualFinalRate.getAmountPerMilli());
+            case OVERLOAD ->
+                Math.max(
+                        (isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost(),
+                        isLoopLate ? 0 : USUAL_WINDOW_MILLIS * usualFinalRate.getAmountPerMilli());
         };
     }
 
@@ -170,7 +173,8 @@ final class CreditWindow {
     double computeRoom(double limitFactor) {
         double windowCost = limitFactor * computeWindowCost();
         double intakeCost = Math.min(
-                (state == State.OVERLOAD && latencyMillis > WINDOW_MILLIS ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION) * windowCost,
+                (state == State.OVERLOAD && latencyMillis > WINDOW_MILLIS ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION)
+                        * windowCost,
                 limitFactor * unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
         return Math.min(delayedCost, INTAKE_FRACTION * windowCost)
                 + Math.min(windowCost - outstandingCost, intakeCost - queuedCost);

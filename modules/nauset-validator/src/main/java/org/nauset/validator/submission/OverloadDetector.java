@@ -106,7 +106,9 @@ final class OverloadDetector {
         if (deficitMillis >= MIN_DEFICIT_MILLIS) {
             recoveryEndMillis = Math.max(
                     recoveryEndMillis,
-                    nowMillis + Math.min(MAX_RECOVERY_MILLIS, (long) (RECOVERY_FACTOR * deficitMillis + STALL_RECOVERY_FACTOR * (deficitMillis - MIN_DEFICIT_MILLIS))));
+                    nowMillis
+                            + Math.min(MAX_RECOVERY_MILLIS, (long) (RECOVERY_FACTOR * deficitMillis
+                                    + STALL_RECOVERY_FACTOR * (deficitMillis - MIN_DEFICIT_MILLIS))));
             backlogEndMillis = unitIntervalMillis >= MIN_PAUSE_MILLIS ? recoveryEndMillis : backlogEndMillis;
         }
         usualRate.recordAmount((double) instructionCount, (double) unitIntervalMillis);

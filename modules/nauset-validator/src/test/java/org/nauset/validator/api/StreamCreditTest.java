@@ -104,10 +104,10 @@ final class StreamCreditTest {
         return stream;
     }
 
-    /** With 1.5 MB of another member, which one unit holds. */
+    /** With 2 MB of another member, which one unit holds. */
     private void fillWindow() {
         TestCaller other = ApiFixture.getGateway(2);
-        for (int sequence = 0; sequence < 50; sequence++) {
+        for (int sequence = 0; sequence < 67; sequence++) {
             fixture.queue.submitEnvelope(
                     other.signInstruction(sequence, 30_000), other.caller().memberIndex(), _ -> true, (_, _) -> {});
         }

@@ -264,8 +264,10 @@ final class CreditAllocatorTest {
         fillWindow();
         new Stream(1).requestCredit(PAYMENT_COST, false);
 
-        assertThat(new Stream(1, promisedLimit).sendPayments(3, CreditRequest.getDefaultInstance())).isTrue();
-        assertThat(new Stream(1).sendPayments(3, CreditRequest.getDefaultInstance())).isFalse();
+        assertThat(new Stream(1, promisedLimit).sendPayments(3, CreditRequest.getDefaultInstance()))
+                .isTrue();
+        assertThat(new Stream(1).sendPayments(3, CreditRequest.getDefaultInstance()))
+                .isFalse();
     }
 
     @Test

@@ -343,7 +343,9 @@ final class LinkSelector {
 
     /** A link that has not recently included an envelope gets only a few, so a busy gateway tries many links at once. */
     private boolean isWithinRiskLimit(Link link, long nowMillis) {
-        if (!isOrdered && link.credit.isStanding() && (timing.isOverloaded() || (requester.suspectsOverload(nowMillis) && requester.isSurge(nowMillis)))) {
+        if (!isOrdered
+                && link.credit.isStanding()
+                && (timing.isOverloaded() || (requester.suspectsOverload(nowMillis) && requester.isSurge(nowMillis)))) {
             // Standing credit amid an overload is probably a censor's.
             return link.window.getInFlightBytes() < FlowParameters.MIN_REQUEST_COST || isProven(link, nowMillis);
         }

@@ -40,7 +40,9 @@ final class OverloadMonitor {
 
     /** True if claims have lasted for the promised latency without a receipt. All links may then be liars. */
     boolean isStarved(long nowMillis) {
-        return nowMillis < claimEndMillis && nowMillis - claimStartMillis >= PROMISED_LATENCY_MILLIS && recentReceipts.getSum(nowMillis) == 0;
+        return nowMillis < claimEndMillis
+                && nowMillis - claimStartMillis >= PROMISED_LATENCY_MILLIS
+                && recentReceipts.getSum(nowMillis) == 0;
     }
 
     /** When the overload ends without further evidence, or Long.MAX_VALUE if there is none. */
@@ -70,7 +72,7 @@ final class OverloadMonitor {
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
         if (waitedMillis >= 0
- && (isOverloaded(nowMillis) || (waitedMillis >= CLAIM_WAIT_MILLIS && !hasRefutation(pool, nowMillis)))
+                && (isOverloaded(nowMillis) || (waitedMillis >= CLAIM_WAIT_MILLIS && !hasRefutation(pool, nowMillis)))
                 && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
             claimStartMillis = nowMillis < claimEndMillis ? claimStartMillis : nowMillis;
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
@@ -82,7 +84,8 @@ final class OverloadMonitor {
         return pool.findNearest(link -> link.isReady()
                         && link.credit.isStanding()
                         && link.credit.hasCredit()
-                        && link.credit.computeWaitedMillis(nowMillis) + link.computeSilenceMillis(nowMillis) < CLAIM_WAIT_MILLIS)
+                        && link.credit.computeWaitedMillis(nowMillis) + link.computeSilenceMillis(nowMillis)
+                                < CLAIM_WAIT_MILLIS)
                 != null;
     }
 
@@ -91,7 +94,9 @@ final class OverloadMonitor {
         int matchCount = 0;
         int otherCount = 0;
         for (Link link : pool.getLinks()) {
-            Credit.Supply supply = link.getState() == Link.State.FAULTY || link.credit.isLagging(nowMillis) ? null : link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
+            Credit.Supply supply = link.getState() == Link.State.FAULTY || link.credit.isLagging(nowMillis)
+                    ? null
+                    : link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
             if (supply != null && filter.test(supply)) {
                 matchCount++;
             } else if (supply != null) {

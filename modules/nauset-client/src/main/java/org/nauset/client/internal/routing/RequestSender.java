@@ -16,7 +16,7 @@ final class RequestSender {
             Link.Request request,
             List<RoutedEnvelope> unsignedEnvelopes,
             CompletableFuture<List<Envelope>> signingResult,
- long startMillis) {}
+            long startMillis) {}
 
     private static final CompletableFuture<List<Envelope>> NO_SIGNATURES = CompletableFuture.completedFuture(List.of());
 
@@ -53,7 +53,8 @@ final class RequestSender {
 
     /** True while the key is slow. What waits meanwhile can still be refused, and can share the next envelope. */
     boolean isSigningLate(long nowMillis) {
-        return !requests.isEmpty() && (wasSigningSlow || nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS);
+        return !requests.isEmpty()
+                && (wasSigningSlow || nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS);
     }
 
     /** @throws java.util.concurrent.CompletionException if the key has failed */

@@ -1,5 +1,8 @@
 package org.nauset.storage;
 
+import org.nauset.storage.index.InboxLocators;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,7 +52,7 @@ final class StoredBlocks implements BlockArchive {
         unindexedBlocks.put(row.height(), block);
         logBlocks.addBlock(row);
         tasks.submitBackground(() -> {
-            logBlocks.addPostings(row.getFileNumber(), new BlockRecords.BlockContent(block));
+            logBlocks.addPostings(row.getFileNumber(), block);
             cache.addBlock(block);
             unindexedBlocks.remove(row.height());
             unindexedBytes.addAndGet(-blockBytes);
@@ -104,7 +107,17 @@ final class StoredBlocks implements BlockArchive {
         }
         long position = history.getTiers().findPosition(EntryKey.createInboxKey(memberIndex, ordinal));
         long height = position == NOT_FOUND ? NOT_FOUND : findHeight(position);
-        CertifiedBlock block = height == NOT_FOUND ? null : readBlock(height);
+        if (height == NOT_FOUND) {
+            return null;
+        }
+        if (cache.findBlock(height) == null) {
+            InboxSlice slice = Objects.requireNonNullElse(
+                    history.getTiers().readBlock(height, (cursor, row) -> InboxLocators.readSlice(cursor, row, memberIndex, ordinal)), Optional.<InboxSlice>empty()).orElse(null);
+            if (slice != null) {
+                return slice;
+            }
+        }
+        CertifiedBlock block = readBlock(height);
         return block == null ? null : block.findInboxSlice(memberIndex, ordinal);
     }
 

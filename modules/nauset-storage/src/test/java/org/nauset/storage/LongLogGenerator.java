@@ -101,7 +101,7 @@ final class LongLogGenerator {
                 RecordType.WHOLE_BLOCK, writer -> BlockRecords.writeWholeBlock(new BlockContent(block), writer));
         builder.addRecord(RecordType.SEAL, _ -> {});
         MemoryRun postings = new MemoryRun();
-        postings.addBlock(new BlockContent(block));
+        postings.addBlock(block);
         BlockRow row = BlockRow.create(block.getHeader(), Locations.createLocation(number, offset), List.of());
         index.putFile(
                 new FileTable(number, builder.getContent().getLength(), 0, List.of(row), false),

@@ -1,5 +1,14 @@
 package org.nauset.storage;
 
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.block.BlockInboxes;
+import org.nauset.protocol.encoding.ByteReader;
+import java.util.Collections;
+import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.block.InboxHead;
+import org.nauset.protocol.block.InboxLengths;
+import java.util.stream.IntStream;
+import org.nauset.protocol.encoding.WireFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -61,6 +70,7 @@ public final class TestLedger {
     private final long[] envelopeCounts;
     private final long[] nextOrdinals;
     private long nextPosition;
+ private long[] inboxLengths = {};
 
     public TestLedger(long seed) {
         this(seed, 20, 2, 40);
@@ -72,6 +82,12 @@ public final class TestLedger {
         this.payloadBytes = payloadBytes;
         envelopeCounts = new long[clientCount];
         nextOrdinals = new long[clientCount];
+    }
+
+    /** Addresses each instruction to one of that many members at random. Call it before the first round. */
+    public TestLedger withInboxes(int memberCount) {
+        inboxLengths = new long[memberCount];
+        return this;
     }
 
     public Round getRound(long height) {
@@ -113,6 +129,12 @@ public final class TestLedger {
                     .isEqualTo(entry.position());
             assertThat(archive.findPositionBySequence(entry.clientId(), entry.sequence()))
                     .isEqualTo(entry.position());
+        }
+        for (InboxHead head : expected.inboxes().getHeads()) {
+            int memberIndex = head.memberIndex();
+            for (long ordinal = expected.inboxes().getFirstOrdinal(memberIndex); ordinal < head.endOrdinal(); ordinal++) {
+                assertThat(archive.readInboxSlice(memberIndex, ordinal)).isEqualTo(expected.findInboxSlice(memberIndex, ordinal));
+            }
         }
     }
 
@@ -157,22 +179,23 @@ public final class TestLedger {
                 .toList();
         MerkleTree tree = new MerkleTree(entries);
         Bytes state = encodeLong(height);
-        BlockHeader header = new BlockHeader(
+        BlockInboxes inboxes = BlockInboxes.compute(InboxLengths.create(IntStream.range(0, inboxLengths.length).boxed().toList(), index -> inboxLengths[index]), entries, tree);
+        BlockHeader header = new BlockHeader(WireFormat.NEWEST,
                 height,
                 Digest.ZERO,
                 firstPosition,
                 entries.size(),
-                (long) entries.size() * payloadBytes,
+                entries.stream().mapToLong(Entry::getContentBytes).sum(),
                 tree.getRoot(),
                 BatchUnit.computeBatchDigest(batch),
                 height,
                 Snapshot.computeStateDigest(state),
-                state.getLength());
+                state.getLength(), inboxes.computeRoot(), Digest.ZERO);
         Checkpoint checkpoint = new Checkpoint(header, PLACEHOLDER_SHARE);
         return new Round(
                 units,
                 includedInstructions,
-                new CertifiedBlock(checkpoint, batch, entries, tree),
+                new CertifiedBlock(checkpoint, batch, List.of(), entries, tree, inboxes),
                 new Snapshot(checkpoint, state));
     }
 
@@ -188,19 +211,21 @@ public final class TestLedger {
             List<Bytes> payloads = Stream.generate(this::createPayload)
                     .limit(random.nextInt(10) == 0 ? 2 : 1)
                     .toList();
-            envelopes.add(Envelope.sign(
-                    CONTEXT, PLACEHOLDER_KEY, EntryKind.INSTRUCTION, false, clientId, sequence, payloads));
+            Attributes attributes = inboxLengths.length == 0 ? Attributes.NONE : Attributes.NONE.withRecipients(List.of(random.nextInt(inboxLengths.length)));
+            // An envelope's deadline is not part of its entries.
+            Attributes signedAttributes = attributes.isEmpty() ? attributes : attributes.withDeadlineMillis(ByteReader.MAX_COUNTER);
+            envelopes.add(Envelope.createUnsigned(new EnvelopeHeader(WireFormat.NEWEST, EntryKind.INSTRUCTION, false, clientId), sequence, payloads, Collections.nCopies(payloads.size(), signedAttributes)));
             for (Bytes payload : payloads) {
                 if (random.nextInt(20) > 0) {
                     included.set(instructionIndex);
-                    entries.add(new Entry(
+                    attributes.getRecipients().forEach(index -> inboxLengths[index]++);
+ entries.add(new Entry(WireFormat.NEWEST,
                             nextPosition++,
                             EntryKind.INSTRUCTION,
                             clientIndex % 4,
                             clientId,
                             nextOrdinals[clientIndex]++,
-                            sequence,
-                            payload));
+                            sequence, payload, attributes));
                 }
                 instructionIndex++;
                 sequence++;

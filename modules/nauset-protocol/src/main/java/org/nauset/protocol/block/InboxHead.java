@@ -1,5 +1,6 @@
 package org.nauset.protocol.block;
 
+import org.nauset.protocol.encoding.ByteReader;
 import java.util.List;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -27,13 +28,17 @@ public record InboxHead(int memberIndex, long endOrdinal, Digest entriesDigest) 
         return new DigestTree(heads.stream().map(InboxHead::computeDigest).toList());
     }
 
+    public static InboxHead read(ByteReader reader) {
+        return new InboxHead(reader.readUnsignedShort(), reader.readCounter("endOrdinal"), reader.readDigest());
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeUnsignedShort(memberIndex).writeLong(endOrdinal).writeDigest(entriesDigest);
+    }
+
     public Digest computeDigest() {
-        return Digest.compute(
-                Domain.INBOX,
-                new ByteWriter(Short.BYTES + Long.BYTES + Digest.SIZE_BYTES)
-                        .writeUnsignedShort(memberIndex)
-                        .writeLong(endOrdinal)
-                        .writeDigest(entriesDigest)
-                        .toBytes());
+        ByteWriter writer = new ByteWriter(Short.BYTES + Long.BYTES + Digest.SIZE_BYTES);
+        write(writer);
+        return Digest.compute(Domain.INBOX, writer.toBytes());
     }
 }

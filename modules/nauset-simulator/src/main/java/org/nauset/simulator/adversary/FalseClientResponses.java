@@ -1,5 +1,11 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.grpc.InboxChunk;
+import org.nauset.protocol.grpc.InboxStatus;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
@@ -55,6 +61,9 @@ final class FalseClientResponses implements ServerInterceptor {
             case EntryChunk chunk
             when !chunk.getEntries().isEmpty() ->
                 chunk.toBuilder().setEntries(flipLastBit(chunk.getEntries())).build();
+            case InboxChunk chunk -> falsifyChunk(chunk);
+            case InboxStatus status when status.getEndOrdinal() > 0 && status.hasHead() ->
+                status.toBuilder().setHead(status.getHead().toBuilder().setEndOrdinal(status.getEndOrdinal() - 1)).build();
             case GatewayStatus status ->
                 status.toBuilder()
                         .setLowestOpenSequence(status.getLowestOpenSequence() + HINT_EXCESS)
@@ -63,6 +72,19 @@ final class FalseClientResponses implements ServerInterceptor {
                         .build();
             default -> response;
         };
+    }
+
+    /** Reverses the entries, or omits the last one. */
+    private static InboxChunk falsifyChunk(InboxChunk chunk) {
+        ByteReader reader = new ByteReader(ApiMessages.toBytes(chunk.getEntries()));
+        List<Entry> entries = chunk.getEntryIndexesList().stream().map(index -> Entry.read(reader, index)).toList();
+        List<Entry> altered = entries.size() > 1 && ThreadLocalRandom.current().nextBoolean() ? entries.reversed() : entries.subList(0, entries.size() - 1);
+        return chunk.toBuilder()
+                .setEntryCount(Math.min(chunk.getEntryCount(), altered.size()))
+                .setEntries(ApiMessages.encodeValue(writer -> altered.forEach(entry -> entry.write(writer))))
+                .clearEntryIndexes()
+                .addAllEntryIndexes(altered.stream().map(entry -> (int) entry.position()).toList())
+                .build();
     }
 
     private static ByteString flipLastBit(ByteString bytes) {

@@ -1,5 +1,6 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.grpc.InboxChunk;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
@@ -56,7 +57,7 @@ record ServiceDenial(ClientTreatment treatment) implements ServerInterceptor {
 
         @Override
         public synchronized void sendMessage(R response) {
-            if ((response instanceof ReceiptBatch || response instanceof EntryChunk) && treatment.withholdsReceipts()) {
+            if ((response instanceof ReceiptBatch || response instanceof EntryChunk || response instanceof InboxChunk) && treatment.withholdsReceipts()) {
                 hasWithheldMessage = true;
             } else if (!isClosed) {
                 sendHeaders(new Metadata());

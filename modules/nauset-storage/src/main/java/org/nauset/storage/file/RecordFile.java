@@ -176,7 +176,8 @@ public final class RecordFile implements Closeable {
         return scanWindow.slice(start, Math.min(length, scanWindow.getLength() - start));
     }
 
-    private Bytes readBytes(long offset, int length) throws IOException {
+    /** Checks no checksum. The result is shorter if the file ends. */
+    public Bytes readBytes(long offset, int length) throws IOException {
         return runRead(offset, () -> file.read(offset, length));
     }
 

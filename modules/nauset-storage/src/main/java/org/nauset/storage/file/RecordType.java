@@ -18,7 +18,9 @@ public enum RecordType {
     TABLE(12),
     DIRECTORY(13),
     COVERAGE(14),
-    EPOCH_BLOCK(15);
+    EPOCH_BLOCK(15),
+    INBOX_HEADS(16),
+    INBOX_LOCATORS(17);
 
     private static final RecordType[] BY_CODE = values();
 

@@ -77,6 +77,15 @@ public record StoredRecord(long location, Bytes encoded) {
         return new StoredRecord(location, Bytes.wrap(encoded.toByteArray()));
     }
 
+    /** @param part a slice of this record */
+    @SuppressWarnings("ReferenceEquality")
+    public long locatePart(Bytes part) {
+        if (part.getArray() != encoded.getArray()) {
+            throw new IllegalArgumentException("part is no slice of the record at location=" + location);
+        }
+        return location + part.getOffset() - encoded.getOffset();
+    }
+
     public long getEndLocation() {
         return location + encoded.getLength();
     }

@@ -70,9 +70,7 @@ final class StagedFile implements Closeable {
         BlockRow row = BlockRow.create(block.checkpoint().header(), getEndLocation(), List.of());
         appendRecord(
                 RecordType.WHOLE_BLOCK, block.estimateBytes(), writer -> BlockRecords.writeWholeBlock(block, writer));
-        BlockRecords.verifyRecord(
-                new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location())));
-        postings.addBlock(block);
+        postings.addBlock(BlockRecords.verifyRecord(new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location()))));
         hasVersion4Block |= block.checkpoint().header().format() != WireFormat.V1;
         isAscending &= row.height() > heights.getLast();
         heights = heights.unite(LongRanges.of(row.height()));

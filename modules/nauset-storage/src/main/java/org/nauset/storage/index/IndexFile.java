@@ -23,7 +23,7 @@ import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileTable;
 
 /**
- * An index or summary file. It holds postings records, one bucket record of client ranges for each first byte of a client
+ * An index or summary file. It holds postings records, the records of {@link InboxLocators}, one bucket record of client ranges for each first byte of a client
  * ID, the table and, last, a fixed-size directory of offsets. A summary has no postings, and its coverage as its table.
  */
 final class IndexFile implements Closeable {
@@ -51,6 +51,7 @@ final class IndexFile implements Closeable {
             ranges.add(chunk.createRange(
                     builder.addRecord(RecordType.POSTINGS, writer -> writer.writeFixedBytes(chunk.getPostings()))));
         }
+        ranges.addAll(InboxLocators.addRecords(files, table, run.getHeadsByHeight(), builder));
         addDirectory(builder, ranges, builder.addRecord(RecordType.TABLE, table::write));
         return files.publishIndex(builder);
     }
@@ -103,6 +104,10 @@ final class IndexFile implements Closeable {
         return readBucket(readDirectory().get(getBucketIndex(key.clientId()))).stream()
                 .filter(range -> range.mayContain(key))
                 .toList();
+    }
+
+    StoredRecord readRecord(int offset) throws IOException {
+        return file.readRecord(offset);
     }
 
     long findPosition(EntryKey key) throws IOException {

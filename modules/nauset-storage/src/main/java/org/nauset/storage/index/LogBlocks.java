@@ -1,5 +1,6 @@
 package org.nauset.storage.index;
 
+import org.nauset.protocol.block.CertifiedBlock;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -99,7 +100,7 @@ public final class LogBlocks implements BlockSource {
         getSegment(row.getFileNumber()).addRows(List.of(row));
     }
 
-    public void addPostings(long segment, BlockContent block) {
+    public void addPostings(long segment, CertifiedBlock block) {
         getSegment(segment).postings.addBlock(block);
     }
 

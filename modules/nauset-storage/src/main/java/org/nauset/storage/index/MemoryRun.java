@@ -1,5 +1,11 @@
 package org.nauset.storage.index;
 
+import org.nauset.protocol.block.BlockInboxes;
+import org.nauset.protocol.block.CertifiedBlock;
+import java.util.HashMap;
+import org.nauset.protocol.block.InboxHead;
+import org.nauset.protocol.block.MerkleTree;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,12 +27,22 @@ import org.nauset.storage.log.LogCursor;
 public final class MemoryRun {
     private final Map<Digest, List<PostingChunk>> chunksByClient = new LinkedHashMap<>();
 
-    public synchronized void addBlock(BlockContent block) {
+    /** The heads of the blocks that get {@link InboxLocators}, which spares hashing those blocks again. */
+    private final Map<Long, List<InboxHead>> headsByHeight = new HashMap<>();
+
+    public void addBlock(CertifiedBlock block) {
+        addBlock(new BlockContent(block), block::inboxes);
+    }
+
+    private synchronized void addBlock(BlockContent block, Supplier<BlockInboxes> inboxes) {
         for (Entry entry : block.entries()) {
             addPosting(entry.clientId(), entry.position(), entry.ordinal(), EntryKey.getIndexedSequence(entry));
         }
         InboxLengths lengths = block.inboxLengths();
         int[][] entryIndexes = lengths.routeEntries(block.entries());
+        if (InboxLocators.needsLocators(entryIndexes, block.entries().size())) {
+            headsByHeight.put(block.getHeight(), inboxes.get().getHeads());
+        }
         for (int headIndex = 0; headIndex < entryIndexes.length; headIndex++) {
             long ordinal = lengths.getEndOrdinal(headIndex) - entryIndexes[headIndex].length;
             Digest inboxId = EntryKey.computeInboxId(lengths.getMemberIndex(headIndex));
@@ -43,7 +59,8 @@ public final class MemoryRun {
         try (LogCursor cursor = new LogCursor(files)) {
             for (BlockRow row : table.blocks()) {
                 try {
-                    addBlock(reader.readRow(cursor, row));
+                    BlockContent block = reader.readRow(cursor, row);
+ addBlock(block, () -> BlockInboxes.compute(block.inboxLengths(), block.entries(), new MerkleTree(block.entries())));
                     readableRows.add(row);
                 } catch (DamageException damage) {
                     // The block is missing from the result, which is how the store records its loss.
@@ -68,6 +85,10 @@ public final class MemoryRun {
     /** Call it only after the last {@link #addBlock}. */
     synchronized List<PostingChunk> getChunks() {
         return chunksByClient.values().stream().flatMap(List::stream).toList();
+    }
+
+    synchronized Map<Long, List<InboxHead>> getHeadsByHeight() {
+        return Map.copyOf(headsByHeight);
     }
 
     private void addPosting(Digest clientId, long position, long ordinal, long sequence) {

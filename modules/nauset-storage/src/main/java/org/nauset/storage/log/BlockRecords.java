@@ -1,5 +1,7 @@
 package org.nauset.storage.log;
 
+import org.nauset.protocol.encoding.Bytes;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -176,6 +178,15 @@ public final class BlockRecords {
 
     /** Like {@link #readContent}, for a record that the caller has read. */
     public static BlockContent decodeContent(LogCursor cursor, BlockRow row, StoredRecord record) throws IOException {
+        return decodeContent(cursor, row, record, null);
+    }
+
+    /** Like {@link #readContent}. Also puts the locator of each addressed entry into locators, whose size is the entry count. */
+    public static BlockContent locateEntries(LogCursor cursor, BlockRow row, EntryLocator[] locators) throws IOException {
+        return runDecoder(cursor, row, () -> decodeContent(cursor, row, cursor.readRecord(row.location()), locators));
+    }
+
+    private static BlockContent decodeContent(LogCursor cursor, BlockRow row, StoredRecord record, EntryLocator @Nullable [] locators) throws IOException {
         ByteReader reader = new ByteReader(record.getBody());
         Checkpoint checkpoint = Checkpoint.read(reader);
         List<EntrySource> sources = readSources(reader);
@@ -190,22 +201,31 @@ public final class BlockRecords {
         List<Entry> entries = new ArrayList<>(Math.min(header.entryCount(), reader.getRemainingBytes()));
         if (record.getType() == RecordType.WHOLE_BLOCK) {
             for (long position = header.firstPosition(); position < header.getEndPosition(); position++) {
-                entries.add(Entry.read(reader, position));
+                long location = record.getEndLocation() - Integer.BYTES - reader.getRemainingBytes();
+                Entry entry = Entry.read(reader, position);
+                if (locators != null) {
+                    locators[entries.size()] = new EntryLocator.Whole(location, entry.getEncodedBytes());
+                }
+                entries.add(entry);
             }
         }
-        Map<Long, Unit> units = new HashMap<>();
+        Map<Long, StoredRecord> unitRecords = new HashMap<>();
         for (long location : sortUnitLocations(sources)) {
-            units.put(
-                    location, UnitRecords.readUnit(cursor.readRecord(location)).unit());
+            unitRecords.put(location, cursor.readRecord(location));
         }
         for (EntrySource source : sources) {
-            Unit unit = Objects.requireNonNull(units.get(source.unitLocation()));
+            StoredRecord unitRecord = Objects.requireNonNull(unitRecords.get(source.unitLocation()));
+ Unit unit = UnitRecords.readUnit(unitRecord).unit();
             int instructionIndex = 0;
             for (Envelope envelope :
                     UnitPayload.parseEnvelopes(unit.payload(), rules.parameters(), rules.protocolVersion())) {
                 for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
                     if (source.includedInstructions().get(instructionIndex++)) {
-                        entries.add(readBuiltEntry(reader, header, entries.size(), envelope, payloadIndex));
+                        Entry entry = readBuiltEntry(reader, header, entries.size(), envelope, payloadIndex);
+                        if (locators != null && !entry.attributes().getRecipients().isEmpty()) {
+                            locators[entries.size()] = locateBuiltEntry(unitRecord, envelope, payloadIndex, entry);
+                        }
+                        entries.add(entry);
                     }
                 }
             }
@@ -217,6 +237,17 @@ public final class BlockRecords {
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
     private static long[] sortUnitLocations(List<EntrySource> sources) {
         return sources.stream().mapToLong(EntrySource::unitLocation).sorted().toArray();
+    }
+
+    private static EntryLocator locateBuiltEntry(StoredRecord unitRecord, Envelope envelope, int payloadIndex, Entry entry) {
+        Bytes attributes = envelope.getAttributes(payloadIndex).getEncoded();
+        return new EntryLocator.Built(
+                unitRecord.locatePart(attributes),
+                attributes.getLength() + Integer.BYTES + entry.payload().getLength(),
+                unitRecord.locatePart(envelope.getEncoded()),
+                entry.memberIndex(),
+                entry.ordinal(),
+                entry.sequence());
     }
 
     private static void writeBuiltEntry(ByteWriter writer, Entry entry) {

@@ -1,5 +1,6 @@
 package org.nauset.storage.log;
 
+import org.nauset.protocol.encoding.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
@@ -50,6 +51,15 @@ public final class LogCursor implements Closeable {
         return unwrittenRecords.containsKey(location)
                 ? 0
                 : openSegmentOf(location).checkRecord(Locations.getOffset(location), buffer);
+    }
+
+    /** Reads part of a record that is written, without its checksum. */
+    Bytes readBytes(long location, int sizeBytes) throws IOException {
+        return openSegmentOf(location).readBytes(Locations.getOffset(location), sizeBytes);
+    }
+
+    public StoreFiles getFiles() {
+        return files;
     }
 
     FileKind getDataKind() {

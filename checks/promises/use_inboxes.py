@@ -1,0 +1,241 @@
+"""Reads inboxes through a lying validator, a kill of all, a key rotation and a removal, and compares them with the order."""
+
+import json
+import os
+import signal
+import struct
+import subprocess
+import time
+from base64 import b64decode
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import wire_format as wire
+from run_scenarios import REPOSITORY_ROOT
+from use_clients import TIMEOUT_SECONDS, ClientCheck, create_leaf, parse_lines, run_checked, run_nauset
+from use_storage import wait_until
+
+VALIDATOR_COUNT = 5
+# The liar is the home of member 0's reader.
+LIAR, SENDER, OTHER_RECIPIENT, OUTSIDER, LEAVER = range(VALIDATOR_COUNT)
+RECIPIENTS = (LIAR, OTHER_RECIPIENT, LEAVER)
+LINES_PER_SUBMIT = 40
+# Before this fault time the liar omits and reorders entries and shortens heads. Then it sends true heads and no entry.
+STALL_SECONDS = 3600
+SCENARIO = {
+    "validator_count": VALIDATOR_COUNT,
+    "gateway_count": VALIDATOR_COUNT,
+    "load": {"rate": 1, "warmup_seconds": 0, "duration_seconds": 2 * STALL_SECONDS},
+    "faults": [
+        {"action": "false_response", "at_seconds": 0, "until_seconds": STALL_SECONDS, "validators": [LIAR]},
+        {"action": "withhold_receipts", "at_seconds": STALL_SECONDS, "validators": [LIAR]},
+    ],
+}
+
+Line = dict[str, Any]
+
+
+def list_recipients(entry: Line) -> list[int]:
+    return entry.get("attributes", {}).get("recipients", [])
+
+
+def compute_inbox_root(order: list[Line], header: wire.Header, member_indexes: list[int]) -> bytes:
+    heads = []
+    for member_index in member_indexes:
+        inbox = [entry for entry in order[: header.first_position + header.entry_count] if member_index in list_recipients(entry)]
+        added = b"".join(wire.compute_leaf_digest(create_leaf(entry)) for entry in inbox if entry["position"] >= header.first_position)
+        entries_digest = wire.compute_hash(b"inbox-entries", added) if added else bytes(wire.DIGEST_SIZE)
+        heads.append(wire.compute_hash(b"inbox", struct.pack(">HQ", member_index, len(inbox)) + entries_digest))
+    return wire.compute_entry_root(heads)
+
+
+class InboxCheck(ClientCheck):
+    def __init__(self, directory: Path, seed: int) -> None:
+        super().__init__(directory, seed)
+        self.plaintexts_by_position: dict[int, bytes] = {}
+        self.lab_directory = directory.parent / "lab"
+
+    def prepare_liar(self) -> None:
+        """The lab's validator takes its lies, and a second copy of its key, from a prepared directory."""
+        scenario_file, hosts_file = self.directory.parent / "scenario.json", self.directory.parent / "hosts"
+        scenario_file.write_text(json.dumps(SCENARIO))
+        hosts_file.write_text("127.0.0.1\n")
+        command = [REPOSITORY_ROOT / "nauset-lab", "prepare", scenario_file, "--hosts", hosts_file, "--output-dir", self.lab_directory]
+        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        secrets_file = self.lab_directory / "secrets.json"
+        secrets = json.loads(secrets_file.read_text())
+        key_file = self.directory / f"validators/{LIAR}/keys/validator.key"
+        secrets["member_secrets"][LIAR]["validator_seed"] = key_file.read_text().split()[1]
+        secrets_file.write_text(json.dumps(secrets))
+
+    def get_member_file(self, member_index: int) -> Path:
+        return self.directory / f"members/{member_index}/member.toml"
+
+    def get_keyring(self, member_index: int) -> Path:
+        return self.directory / f"keyring-{member_index}"
+
+    def publish_key(self, member_index: int) -> None:
+        run_checked("member", "publish-key", "--config", self.get_member_file(member_index), "--keyring", self.get_keyring(member_index))
+
+    def enrol_reader(self, member_index: int) -> None:
+        directory = self.directory / f"reader-{member_index}"
+        arguments = ["--role=reader", "--genesis", self.directory / "genesis.json", "--member", f"member-{member_index}"]
+        run_checked("client", "init", "--dir", directory, *arguments)
+        run_checked("member", "enrol", "--config", self.get_member_file(member_index), directory / "identity.json")
+
+    def create_tail_arguments(self, member_index: int, keyring_index: int) -> list[Any]:
+        config_file = self.directory / f"reader-{member_index}/reader.toml"
+        return ["inbox", "tail", "--config", config_file, "--keyring", self.get_keyring(keyring_index), "--from=0"]
+
+    def submit_payments(self, recipients: tuple[int, ...], *options: str) -> None:
+        prefix = "public" if options or not recipients else "secret"
+        payloads = [f"{prefix} payment {self.generator.getrandbits(64):x}" for _ in range(LINES_PER_SUBMIT)]
+        arguments = ["--config", self.directory / f"gateways/{SENDER}.toml", *options]
+        arguments += ["--to", ",".join(f"index:{index}" for index in recipients)] if recipients else []
+        receipts = parse_lines(run_checked("submit", *arguments, input_text="\n".join(payloads)))
+        self.receipts += receipts
+        for receipt, payload in zip(receipts, payloads, strict=True):
+            self.plaintexts_by_position[receipt["position"]] = payload.encode()
+
+    @contextmanager
+    def run_liar(self, fault_seconds: int) -> Iterator[None]:
+        """Replaces the liar's process by the lab's, which reads the origin of fault time from its standard input."""
+        java = os.readlink(f"/proc/{self.process_ids[LIAR]}/exe")
+        os.kill(self.process_ids[LIAR], signal.SIGKILL)
+        wait_until("the liar's exit", lambda: not Path(f"/proc/{self.process_ids[LIAR]}/fd/0").exists())
+        validator_directory = self.directory / "validators" / str(LIAR)
+        command = [java, "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-Xmx512m"]
+        command += ["-cp", REPOSITORY_ROOT / "modules/nauset-lab/target/lib/*", "org.nauset.lab.fault.LabValidatorMain"]
+        command += [validator_directory / "validator.toml", self.lab_directory / "scenario.json", self.lab_directory]
+        with (validator_directory / "liar.log").open("a") as log:
+            with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True) as liar:
+                try:
+                    print(round((time.time() - fault_seconds) * 1000), file=liar.stdin, flush=True)
+                    wait_until("the liar's start", lambda: run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode == 0)
+                    yield
+                    self.check_condition(liar.poll() is None, "complete_record", "the liar's process has exited")
+                finally:
+                    liar.kill()
+
+    @contextmanager
+    def run_reader(self, member_index: int) -> Iterator[subprocess.Popen[str]]:
+        command = [REPOSITORY_ROOT / "nauset", *self.create_tail_arguments(member_index, member_index), "--watermarks"]
+        with (self.directory / f"inbox-{member_index}.jsonl").open("w") as output:
+            with subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as reader:
+                try:
+                    yield reader
+                finally:
+                    reader.kill()
+
+    def read_output(self, member_index: int) -> list[Line]:
+        return parse_lines((self.directory / f"inbox-{member_index}.jsonl").read_text().rpartition("\n")[0])
+
+    def remove_leaver(self) -> None:
+        proposal_file = self.directory / "proposal.json"
+        run_checked("reconfigure", "propose", "--config", self.get_member_file(SENDER), "--output", proposal_file, f"--remove={LEAVER}")
+        for member_index in range(LEAVER):
+            run_checked("reconfigure", "approve", "--config", self.get_member_file(member_index), proposal_file)
+        run_checked("reconfigure", "status", "--config", self.get_member_file(SENDER), "--wait-for-epoch=1")
+
+    def pay_during_lies(self) -> None:
+        with self.run_liar(fault_seconds=0):
+            self.submit_payments(RECIPIENTS)
+            self.submit_payments(())
+            self.submit_payments((LIAR,), "--unsealed")
+            self.check_late_reader(LIAR)
+            for process_id in self.process_ids[LIAR + 1 :]:
+                os.kill(process_id, signal.SIGKILL)
+        time.sleep(1)
+        self.start_cluster()
+
+    def pay_during_stall(self) -> None:
+        self.submit_payments((LIAR, LEAVER))
+        self.publish_key(LIAR)
+        self.submit_payments((LIAR, LEAVER))
+        self.remove_leaver()
+        self.submit_payments((LIAR, OTHER_RECIPIENT))
+
+    def check_inbox(self, description: str, member_index: int, lines: list[Line]) -> None:
+        """Only the sender addresses entries, so its receipts determine every inbox."""
+        positions = [receipt["position"] for receipt in self.receipts if member_index in list_recipients(receipt)]
+        expected = [(ordinal, position, "valid", self.plaintexts_by_position[position]) for ordinal, position in enumerate(positions)]
+        entries = [line for line in lines if "ordinal" in line]
+        actual = [(entry["ordinal"], entry["position"], entry["status"], b64decode(entry["payload_base64"] or "")) for entry in entries]
+        message = f"the {description} reader of member={member_index} has entry_count={len(actual)}; expected {len(expected)} other entries"
+        self.check_condition(actual == expected, "complete_inbox", message)
+        watermark = 0
+        for line in lines:
+            watermark = line.get("watermark", watermark)
+            message = f"the entry at position={line.get('position')} precedes watermark={watermark}"
+            self.check_condition(line.get("timestamp", watermark) >= watermark, "inbox_watermark", message)
+
+    def count_entries(self, member_index: int) -> int:
+        return sum(member_index in list_recipients(receipt) for receipt in self.receipts)
+
+    def check_late_reader(self, member_index: int) -> None:
+        output = run_checked(*self.create_tail_arguments(member_index, member_index), "--count", self.count_entries(member_index))
+        self.check_inbox("late", member_index, parse_lines(output))
+
+    def check_live_readers(self, leaving_reader: subprocess.Popen[str]) -> None:
+        last_millis = wire.decode_header(bytes.fromhex(self.receipts[-1]["checkpoint"])).timestamp_millis
+        for member_index in (LIAR, OTHER_RECIPIENT):
+            wait_until(
+                f"the watermark of member={member_index}",
+                lambda index=member_index: any(line.get("watermark", 0) > last_millis for line in self.read_output(index)),
+            )
+        error_text = leaving_reader.communicate(timeout=TIMEOUT_SECONDS)[1]
+        self.check_condition("REVOKED" in error_text, "authorization", f"the removed member's reader has stderr={error_text[-300:]!r}")
+        for member_index in RECIPIENTS:
+            self.check_inbox("live", member_index, self.read_output(member_index))
+
+    def check_secrecy(self) -> None:
+        """Another member's keyring opens nothing, even with a recipient's reader key."""
+        entries = parse_lines(run_checked(*self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER), "--count", LINES_PER_SUBMIT))
+        statuses = {(entry["status"], entry["payload_base64"]) for entry in entries}
+        self.check_condition(statuses == {("key_unavailable", None)}, "sealed_secrecy", f"the outsider has statuses={statuses}")
+        content = b"".join(path.read_bytes() for path in (self.directory / "validators").rglob("*") if path.is_file())
+        message = "the validators' files have a sealed plaintext, or lack the public ones"
+        self.check_condition(b"secret payment" not in content and b"public payment" in content, "sealed_secrecy", message)
+
+    def check_order(self) -> int:
+        """Recomputes the inbox root of each receipt's block from the whole order. Returns the order's length."""
+        arguments = ["--config", self.directory / "reader.toml", f"--validator={SENDER}", "--from=0"]
+        order = parse_lines(run_checked("tail", *arguments, "--count", self.receipts[-1]["position"] + 1))
+        addressed, receipted = ([create_leaf(line) for line in lines if list_recipients(line)] for lines in (order, self.receipts))
+        self.check_condition(addressed == receipted, "durable_receipt", "the addressed entries differ from their receipts")
+        removal_position = next(entry["position"] for entry in order if entry["kind"] == "revocation")
+        for checkpoint in {receipt["checkpoint"] for receipt in self.receipts}:
+            header = wire.decode_header(bytes.fromhex(checkpoint))
+            member_count = LEAVER if header.first_position >= removal_position else VALIDATOR_COUNT
+            is_valid = header.inbox_digests.startswith(compute_inbox_root(order, header, list(range(member_count))))
+            self.check_condition(is_valid, "inbox_root", f"the header at height={header.height} has another inbox root")
+        return len(order)
+
+
+def check_inboxes(output_directory: Path, base_port: int, seed: int) -> dict[str, Any]:
+    directory = output_directory / "cluster"
+    run_checked("cluster", "init", "--dir", directory, "--validators", VALIDATOR_COUNT, "--gateways=2", "--base-port", base_port)
+    check = InboxCheck(directory, seed)
+    check.prepare_liar()
+    try:
+        check.start_cluster()
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(check.publish_key, range(VALIDATOR_COUNT)))
+            list(executor.map(check.enrol_reader, RECIPIENTS))
+        with ExitStack() as stack:
+            readers = {member_index: stack.enter_context(check.run_reader(member_index)) for member_index in RECIPIENTS}
+            check.pay_during_lies()
+            with check.run_liar(STALL_SECONDS):
+                check.pay_during_stall()
+                check.check_live_readers(readers[LEAVER])
+                for member_index in RECIPIENTS:
+                    check.check_late_reader(member_index)
+                check.check_secrecy()
+                entry_count = check.check_order()
+    finally:
+        run_nauset("cluster", "stop", "--dir", directory)
+    inbox_lengths = [check.count_entries(member_index) for member_index in RECIPIENTS]
+    return {"entry_count": entry_count, "inbox_lengths": inbox_lengths, "violations": check.violations.rules}

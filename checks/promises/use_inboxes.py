@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -46,7 +47,9 @@ def compute_inbox_root(order: list[Line], header: wire.Header, member_indexes: l
     heads = []
     for member_index in member_indexes:
         inbox = [entry for entry in order[: header.first_position + header.entry_count] if member_index in list_recipients(entry)]
-        added = b"".join(wire.compute_leaf_digest(create_leaf(entry)) for entry in inbox if entry["position"] >= header.first_position)
+        added = b"".join(
+            wire.compute_leaf_digest(create_leaf(entry)) for entry in inbox if entry["position"] >= header.first_position
+        )
         entries_digest = wire.compute_hash(b"inbox-entries", added) if added else bytes(wire.DIGEST_SIZE)
         heads.append(wire.compute_hash(b"inbox", struct.pack(">HQ", member_index, len(inbox)) + entries_digest))
     return wire.compute_entry_root(heads)
@@ -63,8 +66,17 @@ class InboxCheck(ClientCheck):
         scenario_file, hosts_file = self.directory.parent / "scenario.json", self.directory.parent / "hosts"
         scenario_file.write_text(json.dumps(SCENARIO))
         hosts_file.write_text("127.0.0.1\n")
-        command = [REPOSITORY_ROOT / "nauset-lab", "prepare", scenario_file, "--hosts", hosts_file, "--output-dir", self.lab_directory]
+        command = [
+            REPOSITORY_ROOT / "nauset-lab",
+            "prepare",
+            scenario_file,
+            "--hosts",
+            hosts_file,
+            "--output-dir",
+            self.lab_directory,
+        ]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
+        shutil.copy(self.directory / "genesis.json", self.lab_directory)
         secrets_file = self.lab_directory / "secrets.json"
         secrets = json.loads(secrets_file.read_text())
         key_file = self.directory / f"validators/{LIAR}/keys/validator.key"
@@ -78,7 +90,9 @@ class InboxCheck(ClientCheck):
         return self.directory / f"keyring-{member_index}"
 
     def publish_key(self, member_index: int) -> None:
-        run_checked("member", "publish-key", "--config", self.get_member_file(member_index), "--keyring", self.get_keyring(member_index))
+        run_checked(
+            "member", "publish-key", "--config", self.get_member_file(member_index), "--keyring", self.get_keyring(member_index)
+        )
 
     def enrol_reader(self, member_index: int) -> None:
         directory = self.directory / f"reader-{member_index}"
@@ -114,7 +128,13 @@ class InboxCheck(ClientCheck):
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True) as liar:
                 try:
                     print(round((time.time() - fault_seconds) * 1000), file=liar.stdin, flush=True)
-                    wait_until("the liar's start", lambda: run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode == 0)
+                    wait_until(
+                        "the liar's start",
+                        lambda: (
+                            run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode
+                            == 0
+                        ),
+                    )
                     yield
                     self.check_condition(liar.poll() is None, "complete_record", "the liar's process has exited")
                 finally:
@@ -135,7 +155,9 @@ class InboxCheck(ClientCheck):
 
     def remove_leaver(self) -> None:
         proposal_file = self.directory / "proposal.json"
-        run_checked("reconfigure", "propose", "--config", self.get_member_file(SENDER), "--output", proposal_file, f"--remove={LEAVER}")
+        run_checked(
+            "reconfigure", "propose", "--config", self.get_member_file(SENDER), "--output", proposal_file, f"--remove={LEAVER}"
+        )
         for member_index in range(LEAVER):
             run_checked("reconfigure", "approve", "--config", self.get_member_file(member_index), proposal_file)
         run_checked("reconfigure", "status", "--config", self.get_member_file(SENDER), "--wait-for-epoch=1")
@@ -161,9 +183,13 @@ class InboxCheck(ClientCheck):
     def check_inbox(self, description: str, member_index: int, lines: list[Line]) -> None:
         """Only the sender addresses entries, so its receipts determine every inbox."""
         positions = [receipt["position"] for receipt in self.receipts if member_index in list_recipients(receipt)]
-        expected = [(ordinal, position, "valid", self.plaintexts_by_position[position]) for ordinal, position in enumerate(positions)]
+        expected = [
+            (ordinal, position, "valid", self.plaintexts_by_position[position]) for ordinal, position in enumerate(positions)
+        ]
         entries = [line for line in lines if "ordinal" in line]
-        actual = [(entry["ordinal"], entry["position"], entry["status"], b64decode(entry["payload_base64"] or "")) for entry in entries]
+        actual = [
+            (entry["ordinal"], entry["position"], entry["status"], b64decode(entry["payload_base64"] or "")) for entry in entries
+        ]
         message = f"the {description} reader of member={member_index} has entry_count={len(actual)}; expected {len(expected)} other entries"
         self.check_condition(actual == expected, "complete_inbox", message)
         watermark = 0
@@ -187,7 +213,9 @@ class InboxCheck(ClientCheck):
                 lambda index=member_index: any(line.get("watermark", 0) > last_millis for line in self.read_output(index)),
             )
         error_text = leaving_reader.communicate(timeout=TIMEOUT_SECONDS)[1]
-        self.check_condition("REVOKED" in error_text, "authorization", f"the removed member's reader has stderr={error_text[-300:]!r}")
+        self.check_condition(
+            "REVOKED" in error_text, "authorization", f"the removed member's reader has stderr={error_text[-300:]!r}"
+        )
         for member_index in RECIPIENTS:
             self.check_inbox("live", member_index, self.read_output(member_index))
 
@@ -204,7 +232,9 @@ class InboxCheck(ClientCheck):
         """Recomputes the inbox root of each receipt's block from the whole order. Returns the order's length."""
         arguments = ["--config", self.directory / "reader.toml", f"--validator={SENDER}", "--from=0"]
         order = parse_lines(run_checked("tail", *arguments, "--count", self.receipts[-1]["position"] + 1))
-        addressed, receipted = ([create_leaf(line) for line in lines if list_recipients(line)] for lines in (order, self.receipts))
+        addressed, receipted = (
+            [create_leaf(line) for line in lines if list_recipients(line)] for lines in (order, self.receipts)
+        )
         self.check_condition(addressed == receipted, "durable_receipt", "the addressed entries differ from their receipts")
         removal_position = next(entry["position"] for entry in order if entry["kind"] == "revocation")
         for checkpoint in {receipt["checkpoint"] for receipt in self.receipts}:

@@ -190,7 +190,7 @@ class InboxCheck(ClientCheck):
         actual = [
             (entry["ordinal"], entry["position"], entry["status"], b64decode(entry["payload_base64"] or "")) for entry in entries
         ]
-        message = f"the {description} reader of member={member_index} has entry_count={len(actual)}; expected {len(expected)} other entries"
+        message = f"the {description} reader of member={member_index} has a wrong inbox of entry_count={len(actual)}"
         self.check_condition(actual == expected, "complete_inbox", message)
         watermark = 0
         for line in lines:

@@ -1,5 +1,6 @@
 package org.nauset.storage.index;
 
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import java.util.HashMap;
@@ -35,11 +36,11 @@ public final class MemoryRun {
     }
 
     private synchronized void addBlock(BlockContent block, Supplier<BlockInboxes> inboxes) {
+        InboxLengths lengths = block.inboxLengths();
+        int[][] entryIndexes = lengths.routeEntries(block.entries());
         for (Entry entry : block.entries()) {
             addPosting(entry.clientId(), entry.position(), entry.ordinal(), EntryKey.getIndexedSequence(entry));
         }
-        InboxLengths lengths = block.inboxLengths();
-        int[][] entryIndexes = lengths.routeEntries(block.entries());
         if (InboxLocators.needsLocators(entryIndexes, block.entries().size())) {
             headsByHeight.put(block.getHeight(), inboxes.get().getHeads());
         }
@@ -62,7 +63,7 @@ public final class MemoryRun {
                     BlockContent block = reader.readRow(cursor, row);
  addBlock(block, () -> BlockInboxes.compute(block.inboxLengths(), block.entries(), new MerkleTree(block.entries())));
                     readableRows.add(row);
-                } catch (DamageException damage) {
+                } catch (DamageException | MalformedException damage) {
                     // The block is missing from the result, which is how the store records its loss.
                 }
             }

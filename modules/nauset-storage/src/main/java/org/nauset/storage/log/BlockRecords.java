@@ -230,8 +230,8 @@ public final class BlockRecords {
                 }
             }
         }
-        return new BlockContent(
-                checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
+        MalformedException.checkRange("entryCount", entries.size(), header.entryCount(), header.entryCount());
+        return new BlockContent(checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
     }
 
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */

@@ -20,6 +20,7 @@ from use_clients import TIMEOUT_SECONDS, ClientCheck, create_leaf, parse_lines, 
 from use_storage import wait_until
 
 VALIDATOR_COUNT = 5
+GATEWAY_COUNT = 2
 # The liar is the home of member 0's reader.
 LIAR, SENDER, OTHER_RECIPIENT, OUTSIDER, LEAVER = range(VALIDATOR_COUNT)
 RECIPIENTS = (LIAR, OTHER_RECIPIENT, LEAVER)
@@ -28,7 +29,7 @@ LINES_PER_SUBMIT = 40
 STALL_SECONDS = 3600
 SCENARIO = {
     "validator_count": VALIDATOR_COUNT,
-    "gateway_count": VALIDATOR_COUNT,
+    "gateway_count": GATEWAY_COUNT,
     "load": {"rate": 1, "warmup_seconds": 0, "duration_seconds": 2 * STALL_SECONDS},
     "faults": [
         {"action": "false_response", "at_seconds": 0, "until_seconds": STALL_SECONDS, "validators": [LIAR]},
@@ -109,10 +110,15 @@ class InboxCheck(ClientCheck):
         payloads = [f"{prefix} payment {self.generator.getrandbits(64):x}" for _ in range(LINES_PER_SUBMIT)]
         arguments = ["--config", self.directory / f"gateways/{SENDER}.toml", *options]
         arguments += ["--to", ",".join(f"index:{index}" for index in recipients)] if recipients else []
-        receipts = parse_lines(run_checked("submit", *arguments, input_text="\n".join(payloads)))
+        receipts = parse_lines(run_checked("submit", *arguments, input_text="\n".join(payloads) + "\n"))
         self.receipts += receipts
         for receipt, payload in zip(receipts, payloads, strict=True):
             self.plaintexts_by_position[receipt["position"]] = payload.encode()
+
+    def has_started(self, liar: subprocess.Popen[str]) -> bool:
+        if liar.poll() is not None:
+            raise RuntimeError(f"the liar has exit_code={liar.returncode}; see its liar.log")
+        return run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode == 0
 
     @contextmanager
     def run_liar(self, fault_seconds: int) -> Iterator[None]:
@@ -128,13 +134,7 @@ class InboxCheck(ClientCheck):
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True) as liar:
                 try:
                     print(round((time.time() - fault_seconds) * 1000), file=liar.stdin, flush=True)
-                    wait_until(
-                        "the liar's start",
-                        lambda: (
-                            run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode
-                            == 0
-                        ),
-                    )
+                    wait_until("the liar's start", lambda: self.has_started(liar))
                     yield
                     self.check_condition(liar.poll() is None, "complete_record", "the liar's process has exited")
                 finally:
@@ -247,7 +247,17 @@ class InboxCheck(ClientCheck):
 
 def check_inboxes(output_directory: Path, base_port: int, seed: int) -> dict[str, Any]:
     directory = output_directory / "cluster"
-    run_checked("cluster", "init", "--dir", directory, "--validators", VALIDATOR_COUNT, "--gateways=2", "--base-port", base_port)
+    run_checked(
+        "cluster",
+        "init",
+        "--dir",
+        directory,
+        "--validators",
+        VALIDATOR_COUNT,
+        f"--gateways={GATEWAY_COUNT}",
+        "--base-port",
+        base_port,
+    )
     check = InboxCheck(directory, seed)
     check.prepare_liar()
     try:

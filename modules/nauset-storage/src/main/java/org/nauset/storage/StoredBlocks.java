@@ -1,9 +1,8 @@
 package org.nauset.storage;
 
-import org.nauset.storage.index.InboxLocators;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.history.BlockTiers;
 import org.nauset.storage.history.History;
 import org.nauset.storage.index.EntryKey;
+import org.nauset.storage.index.InboxLocators;
 import org.nauset.storage.index.LogBlocks;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRow;
@@ -112,7 +112,13 @@ final class StoredBlocks implements BlockArchive {
         }
         if (cache.findBlock(height) == null) {
             InboxSlice slice = Objects.requireNonNullElse(
-                    history.getTiers().readBlock(height, (cursor, row) -> InboxLocators.readSlice(cursor, row, memberIndex, ordinal)), Optional.<InboxSlice>empty()).orElse(null);
+                            history.getTiers()
+                                    .readBlock(
+                                            height,
+                                            (cursor, row) ->
+                                                    InboxLocators.readSlice(cursor, row, memberIndex, ordinal)),
+                            Optional.<InboxSlice>empty())
+                    .orElse(null);
             if (slice != null) {
                 return slice;
             }

@@ -1,13 +1,15 @@
 package org.nauset.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
-import java.nio.file.Files;
-import java.io.IOException;
 import org.nauset.protocol.block.InboxSlice;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Blocks have about 170 entries of 2,000 bytes, for 32 members. */
 class InboxIndexTest extends StoreTestBase {
     private static final int MEMBER_INDEX = 5;
@@ -26,8 +28,8 @@ class InboxIndexTest extends StoreTestBase {
             Files.delete(dataDisk.directory.resolve(name));
         }
         fixture.openStore();
- // The first lookup indexes the segment that was open before the start.
- fixture.assertStored(1, 1);
+        // The first lookup indexes the segment that was open before the start.
+        fixture.assertStored(1, 1);
         assertReadsOnlyTheInbox(dataDisk, ".log");
     }
 
@@ -54,7 +56,9 @@ class InboxIndexTest extends StoreTestBase {
 
         fixture.restartStore();
         fixture.assertStored(1, 90);
-        assertThat(fixture.getArchive().readInboxSlice(0, fixture.ledger.getBlock(90).inboxes().getEndOrdinal(0))).isNull();
+        assertThat(fixture.getArchive()
+                        .readInboxSlice(0, fixture.ledger.getBlock(90).inboxes().getEndOrdinal(0)))
+                .isNull();
     }
 
     @Test
@@ -62,10 +66,13 @@ class InboxIndexTest extends StoreTestBase {
         fixture = new TestStore(dataDisk, TestStore.SETTINGS, ledger);
         fixture.runRounds(1, 10);
         CertifiedBlock block = ledger.getBlock(2);
-        int memberIndex = block.entries().getFirst().attributes().getRecipients().getFirst();
+        int memberIndex =
+                block.entries().getFirst().attributes().getRecipients().getFirst();
         dataDisk.flipPayloadBit(block);
 
-        assertThat(fixture.getArchive().readInboxSlice(memberIndex, block.inboxes().getFirstOrdinal(memberIndex))).isNull();
+        assertThat(fixture.getArchive()
+                        .readInboxSlice(memberIndex, block.inboxes().getFirstOrdinal(memberIndex)))
+                .isNull();
         assertThat(fixture.getArchive().findMissingHeight(1)).isEqualTo(2);
     }
 
@@ -81,8 +88,11 @@ class InboxIndexTest extends StoreTestBase {
             long ordinal = block.inboxes().getFirstOrdinal(MEMBER_INDEX);
             InboxSlice expected = block.findInboxSlice(MEMBER_INDEX, ordinal);
             if (expected != null) {
-                assertThat(fixture.getArchive().readInboxSlice(MEMBER_INDEX, ordinal)).isEqualTo(expected);
-                ownBytes += expected.entries().stream().mapToLong(Entry::getEncodedBytes).sum();
+                assertThat(fixture.getArchive().readInboxSlice(MEMBER_INDEX, ordinal))
+                        .isEqualTo(expected);
+                ownBytes += expected.entries().stream()
+                        .mapToLong(Entry::getEncodedBytes)
+                        .sum();
             }
         }
         assertThat(readBytes.get()).isBetween(ownBytes * 9 / 10, ownBytes * 11 / 10);

@@ -1,39 +1,39 @@
 package org.nauset.storage;
 
-import org.nauset.protocol.envelope.Attributes;
-import org.nauset.protocol.block.BlockInboxes;
-import org.nauset.protocol.encoding.ByteReader;
-import java.util.Collections;
-import org.nauset.protocol.envelope.EnvelopeHeader;
-import org.nauset.protocol.block.InboxHead;
-import org.nauset.protocol.block.InboxLengths;
-import java.util.stream.IntStream;
-import org.nauset.protocol.encoding.WireFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxHead;
+import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.SignedHeader;
@@ -70,7 +70,7 @@ public final class TestLedger {
     private final long[] envelopeCounts;
     private final long[] nextOrdinals;
     private long nextPosition;
- private long[] inboxLengths = {};
+    private long[] inboxLengths = {};
 
     public TestLedger(long seed) {
         this(seed, 20, 2, 40);
@@ -132,8 +132,11 @@ public final class TestLedger {
         }
         for (InboxHead head : expected.inboxes().getHeads()) {
             int memberIndex = head.memberIndex();
-            for (long ordinal = expected.inboxes().getFirstOrdinal(memberIndex); ordinal < head.endOrdinal(); ordinal++) {
-                assertThat(archive.readInboxSlice(memberIndex, ordinal)).isEqualTo(expected.findInboxSlice(memberIndex, ordinal));
+            for (long ordinal = expected.inboxes().getFirstOrdinal(memberIndex);
+                    ordinal < head.endOrdinal();
+                    ordinal++) {
+                assertThat(archive.readInboxSlice(memberIndex, ordinal))
+                        .isEqualTo(expected.findInboxSlice(memberIndex, ordinal));
             }
         }
     }
@@ -179,8 +182,13 @@ public final class TestLedger {
                 .toList();
         MerkleTree tree = new MerkleTree(entries);
         Bytes state = encodeLong(height);
-        BlockInboxes inboxes = BlockInboxes.compute(InboxLengths.create(IntStream.range(0, inboxLengths.length).boxed().toList(), index -> inboxLengths[index]), entries, tree);
-        BlockHeader header = new BlockHeader(WireFormat.NEWEST,
+        BlockInboxes inboxes = BlockInboxes.compute(
+                InboxLengths.create(
+                        IntStream.range(0, inboxLengths.length).boxed().toList(), index -> inboxLengths[index]),
+                entries,
+                tree);
+        BlockHeader header = new BlockHeader(
+                WireFormat.NEWEST,
                 height,
                 Digest.ZERO,
                 firstPosition,
@@ -190,7 +198,9 @@ public final class TestLedger {
                 BatchUnit.computeBatchDigest(batch),
                 height,
                 Snapshot.computeStateDigest(state),
-                state.getLength(), inboxes.computeRoot(), Digest.ZERO);
+                state.getLength(),
+                inboxes.computeRoot(),
+                Digest.ZERO);
         Checkpoint checkpoint = new Checkpoint(header, PLACEHOLDER_SHARE);
         return new Round(
                 units,
@@ -211,21 +221,31 @@ public final class TestLedger {
             List<Bytes> payloads = Stream.generate(this::createPayload)
                     .limit(random.nextInt(10) == 0 ? 2 : 1)
                     .toList();
-            Attributes attributes = inboxLengths.length == 0 ? Attributes.NONE : Attributes.NONE.withRecipients(List.of(random.nextInt(inboxLengths.length)));
+            Attributes attributes = inboxLengths.length == 0
+                    ? Attributes.NONE
+                    : Attributes.NONE.withRecipients(List.of(random.nextInt(inboxLengths.length)));
             // An envelope's deadline is not part of its entries.
-            Attributes signedAttributes = attributes.isEmpty() ? attributes : attributes.withDeadlineMillis(ByteReader.MAX_COUNTER);
-            envelopes.add(Envelope.createUnsigned(new EnvelopeHeader(WireFormat.NEWEST, EntryKind.INSTRUCTION, false, clientId), sequence, payloads, Collections.nCopies(payloads.size(), signedAttributes)));
+            Attributes signedAttributes =
+                    attributes.isEmpty() ? attributes : attributes.withDeadlineMillis(ByteReader.MAX_COUNTER);
+            envelopes.add(Envelope.createUnsigned(
+                    new EnvelopeHeader(WireFormat.NEWEST, EntryKind.INSTRUCTION, false, clientId),
+                    sequence,
+                    payloads,
+                    Collections.nCopies(payloads.size(), signedAttributes)));
             for (Bytes payload : payloads) {
                 if (random.nextInt(20) > 0) {
                     included.set(instructionIndex);
                     attributes.getRecipients().forEach(index -> inboxLengths[index]++);
- entries.add(new Entry(WireFormat.NEWEST,
+                    entries.add(new Entry(
+                            WireFormat.NEWEST,
                             nextPosition++,
                             EntryKind.INSTRUCTION,
                             clientIndex % 4,
                             clientId,
                             nextOrdinals[clientIndex]++,
-                            sequence, payload, attributes));
+                            sequence,
+                            payload,
+                            attributes));
                 }
                 instructionIndex++;
                 sequence++;

@@ -1,7 +1,7 @@
 package org.nauset.protocol.block;
 
-import org.nauset.protocol.encoding.ByteReader;
 import java.util.List;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;

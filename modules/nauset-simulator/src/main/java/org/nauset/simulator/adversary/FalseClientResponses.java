@@ -1,22 +1,22 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.block.Entry;
-import org.nauset.protocol.grpc.InboxChunk;
-import org.nauset.protocol.grpc.InboxStatus;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.InboxChunk;
+import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.grpc.ReceiptBatch;
 
 /** The client side of false_response: hides or alters receipts and entries, and gives false hints. */
@@ -62,8 +62,11 @@ final class FalseClientResponses implements ServerInterceptor {
             when !chunk.getEntries().isEmpty() ->
                 chunk.toBuilder().setEntries(flipLastBit(chunk.getEntries())).build();
             case InboxChunk chunk -> falsifyChunk(chunk);
-            case InboxStatus status when status.getEndOrdinal() > 0 && status.hasHead() ->
-                status.toBuilder().setHead(status.getHead().toBuilder().setEndOrdinal(status.getEndOrdinal() - 1)).build();
+            case InboxStatus status
+            when status.getEndOrdinal() > 0 && status.hasHead() ->
+                status.toBuilder()
+                        .setHead(status.getHead().toBuilder().setEndOrdinal(status.getEndOrdinal() - 1))
+                        .build();
             case GatewayStatus status ->
                 status.toBuilder()
                         .setLowestOpenSequence(status.getLowestOpenSequence() + HINT_EXCESS)
@@ -77,13 +80,18 @@ final class FalseClientResponses implements ServerInterceptor {
     /** Reverses the entries, or omits the last one. */
     private static InboxChunk falsifyChunk(InboxChunk chunk) {
         ByteReader reader = new ByteReader(ApiMessages.toBytes(chunk.getEntries()));
-        List<Entry> entries = chunk.getEntryIndexesList().stream().map(index -> Entry.read(reader, index)).toList();
-        List<Entry> altered = entries.size() > 1 && ThreadLocalRandom.current().nextBoolean() ? entries.reversed() : entries.subList(0, entries.size() - 1);
+        List<Entry> entries = chunk.getEntryIndexesList().stream()
+                .map(index -> Entry.read(reader, index))
+                .toList();
+        List<Entry> altered = entries.size() > 1 && ThreadLocalRandom.current().nextBoolean()
+                ? entries.reversed()
+                : entries.subList(0, entries.size() - 1);
         return chunk.toBuilder()
                 .setEntryCount(Math.min(chunk.getEntryCount(), altered.size()))
                 .setEntries(ApiMessages.encodeValue(writer -> altered.forEach(entry -> entry.write(writer))))
                 .clearEntryIndexes()
-                .addAllEntryIndexes(altered.stream().map(entry -> (int) entry.position()).toList())
+                .addAllEntryIndexes(
+                        altered.stream().map(entry -> (int) entry.position()).toList())
                 .build();
     }
 

@@ -1,6 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.grpc.InboxChunk;
 import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
 import io.grpc.ForwardingServerCallListener;
@@ -14,6 +13,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EnvelopeResult;
+import org.nauset.protocol.grpc.InboxChunk;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.SubmitRequest;
 import org.nauset.protocol.grpc.SubmitResponse;
@@ -57,7 +57,8 @@ record ServiceDenial(ClientTreatment treatment) implements ServerInterceptor {
 
         @Override
         public synchronized void sendMessage(R response) {
-            if ((response instanceof ReceiptBatch || response instanceof EntryChunk || response instanceof InboxChunk) && treatment.withholdsReceipts()) {
+            if ((response instanceof ReceiptBatch || response instanceof EntryChunk || response instanceof InboxChunk)
+                    && treatment.withholdsReceipts()) {
                 hasWithheldMessage = true;
             } else if (!isClosed) {
                 sendHeaders(new Metadata());

@@ -70,7 +70,8 @@ final class StagedFile implements Closeable {
         BlockRow row = BlockRow.create(block.checkpoint().header(), getEndLocation(), List.of());
         appendRecord(
                 RecordType.WHOLE_BLOCK, block.estimateBytes(), writer -> BlockRecords.writeWholeBlock(block, writer));
-        postings.addBlock(BlockRecords.verifyRecord(new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location()))));
+        postings.addBlock(BlockRecords.verifyRecord(
+                new LogCursor(files), row, records.scanValidRecord(Locations.getOffset(row.location()))));
         hasVersion4Block |= block.checkpoint().header().format() != WireFormat.V1;
         isAscending &= row.height() > heights.getLast();
         heights = heights.unite(LongRanges.of(row.height()));

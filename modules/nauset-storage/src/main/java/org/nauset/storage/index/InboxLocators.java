@@ -1,33 +1,34 @@
 package org.nauset.storage.index;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.nauset.storage.log.BlockRecords;
-import org.nauset.storage.log.BlockRow;
-import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.encoding.ByteWriter;
-import org.nauset.protocol.block.Checkpoint;
 import java.util.Collections;
-import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.encoding.Domain;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
-import org.nauset.storage.log.EntryLocator;
-import org.nauset.storage.file.FileBuilder;
-import org.nauset.storage.file.FileKind;
-import org.nauset.storage.log.FileTable;
-import org.nauset.protocol.genesis.Genesis;
-import java.io.IOException;
 import org.nauset.protocol.block.InboxHead;
 import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.block.InboxSlice;
-import java.util.List;
-import org.nauset.storage.log.LogCursor;
+import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
-import java.util.Map;
-import java.util.Optional;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.file.FileBuilder;
+import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.Varints;
+import org.nauset.storage.log.BlockRecords;
+import org.nauset.storage.log.BlockRow;
+import org.nauset.storage.log.EntryLocator;
+import org.nauset.storage.log.FileTable;
+import org.nauset.storage.log.LogCursor;
+
 /**
  * The part of an index with which one inbox's entries are read without the rest of their block: the block's heads, and per member
  * the locators of its entries. It only saves work, so any failure leads to a read of the whole block, which also finds damage.
@@ -48,8 +49,10 @@ public final class InboxLocators {
             if (ranges.isEmpty()) {
                 return Optional.empty();
             }
-            ByteReader reader = new ByteReader(index.readRecord(ranges.getFirst().postingsOffset()).getBody());
-            InboxProof proof = index.readRecord(reader.readInt()).decodeBody(RecordType.INBOX_HEADS, heads -> readProof(heads, memberIndex));
+            ByteReader reader = new ByteReader(
+                    index.readRecord(ranges.getFirst().postingsOffset()).getBody());
+            InboxProof proof = index.readRecord(reader.readInt())
+                    .decodeBody(RecordType.INBOX_HEADS, heads -> readProof(heads, memberIndex));
             List<Entry> entries = new ArrayList<>();
             long position = row.firstPosition();
             for (long location = row.location(); reader.getRemainingBytes() > 0; ) {
@@ -72,11 +75,14 @@ public final class InboxLocators {
      * @param entryIndexes see {@link InboxLengths#routeEntries}
      */
     static boolean needsLocators(int[][] entryIndexes, int entryCount) {
-        return entryCount >= entryIndexes.length && Arrays.stream(entryIndexes).anyMatch(indexes -> isSmallShare(indexes, entryCount));
+        return entryCount >= entryIndexes.length
+                && Arrays.stream(entryIndexes).anyMatch(indexes -> isSmallShare(indexes, entryCount));
     }
 
     /** Reads the blocks of headsByHeight again, adds their records to builder, and returns the ranges that lead to those. */
-    static List<ClientRange> addRecords(StoreFiles files, FileTable table, Map<Long, List<InboxHead>> headsByHeight, FileBuilder builder) throws IOException {
+    static List<ClientRange> addRecords(
+            StoreFiles files, FileTable table, Map<Long, List<InboxHead>> headsByHeight, FileBuilder builder)
+            throws IOException {
         List<ClientRange> ranges = new ArrayList<>();
         try (LogCursor cursor = new LogCursor(files)) {
             for (BlockRow row : table.blocks()) {
@@ -89,7 +95,8 @@ public final class InboxLocators {
         return ranges;
     }
 
-    private static List<ClientRange> addBlock(LogCursor cursor, BlockRow row, List<InboxHead> heads, FileBuilder builder) {
+    private static List<ClientRange> addBlock(
+            LogCursor cursor, BlockRow row, List<InboxHead> heads, FileBuilder builder) {
         EntryLocator[] locators = new EntryLocator[row.entryCount()];
         BlockRecords.BlockContent block;
         try {
@@ -107,8 +114,16 @@ public final class InboxLocators {
             int[] indexes = entryIndexes[headIndex];
             if (isSmallShare(indexes, row.entryCount())) {
                 InboxHead head = heads.get(headIndex);
-                int offset = builder.addRecord(RecordType.INBOX_LOCATORS, writer -> writeLocators(writer.writeInt(headsOffset), row, indexes, locators));
-                ranges.add(new ClientRange(computeLocatorId(head.memberIndex()), head.endOrdinal() - indexes.length, head.endOrdinal() - 1, 0, -1, offset));
+                int offset = builder.addRecord(
+                        RecordType.INBOX_LOCATORS,
+                        writer -> writeLocators(writer.writeInt(headsOffset), row, indexes, locators));
+                ranges.add(new ClientRange(
+                        computeLocatorId(head.memberIndex()),
+                        head.endOrdinal() - indexes.length,
+                        head.endOrdinal() - 1,
+                        0,
+                        -1,
+                        offset));
             }
         }
         return ranges;
@@ -126,7 +141,10 @@ public final class InboxLocators {
     }
 
     private static InboxProof readProof(ByteReader reader, int memberIndex) {
-        InboxProof proof = InboxProof.create(Checkpoint.read(reader), reader.readList("headCount", Genesis.MAX_VALIDATOR_COUNT, InboxHead::read), memberIndex);
+        InboxProof proof = InboxProof.create(
+                Checkpoint.read(reader),
+                reader.readList("headCount", Genesis.MAX_VALIDATOR_COUNT, InboxHead::read),
+                memberIndex);
         if (proof == null) {
             throw new MalformedException("the heads lack memberIndex=" + memberIndex);
         }

@@ -1,6 +1,5 @@
 package org.nauset.storage.index;
 
-import org.nauset.protocol.block.CertifiedBlock;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
@@ -11,11 +10,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.log.BlockReader;
 import org.nauset.storage.log.BlockRecords;
-import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogCursor;

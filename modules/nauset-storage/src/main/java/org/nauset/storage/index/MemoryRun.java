@@ -1,21 +1,21 @@
 package org.nauset.storage.index;
 
-import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.block.BlockInboxes;
-import org.nauset.protocol.block.CertifiedBlock;
-import java.util.HashMap;
-import org.nauset.protocol.block.InboxHead;
-import org.nauset.protocol.block.MerkleTree;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.protocol.block.BlockInboxes;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.InboxHead;
 import org.nauset.protocol.block.InboxLengths;
+import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.log.BlockReader;
@@ -61,7 +61,10 @@ public final class MemoryRun {
             for (BlockRow row : table.blocks()) {
                 try {
                     BlockContent block = reader.readRow(cursor, row);
- addBlock(block, () -> BlockInboxes.compute(block.inboxLengths(), block.entries(), new MerkleTree(block.entries())));
+                    addBlock(
+                            block,
+                            () -> BlockInboxes.compute(
+                                    block.inboxLengths(), block.entries(), new MerkleTree(block.entries())));
                     readableRows.add(row);
                 } catch (DamageException | MalformedException damage) {
                     // The block is missing from the result, which is how the store records its loss.

@@ -1,7 +1,5 @@
 package org.nauset.storage.log;
 
-import org.nauset.protocol.encoding.Bytes;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.ValidatorStore.EntrySource;
 import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
@@ -21,6 +20,7 @@ import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
@@ -182,11 +182,14 @@ public final class BlockRecords {
     }
 
     /** Like {@link #readContent}. Also puts the locator of each addressed entry into locators, whose size is the entry count. */
-    public static BlockContent locateEntries(LogCursor cursor, BlockRow row, EntryLocator[] locators) throws IOException {
+    public static BlockContent locateEntries(LogCursor cursor, BlockRow row, EntryLocator[] locators)
+            throws IOException {
         return runDecoder(cursor, row, () -> decodeContent(cursor, row, cursor.readRecord(row.location()), locators));
     }
 
-    private static BlockContent decodeContent(LogCursor cursor, BlockRow row, StoredRecord record, EntryLocator @Nullable [] locators) throws IOException {
+    private static BlockContent decodeContent(
+            LogCursor cursor, BlockRow row, StoredRecord record, EntryLocator @Nullable [] locators)
+            throws IOException {
         ByteReader reader = new ByteReader(record.getBody());
         Checkpoint checkpoint = Checkpoint.read(reader);
         List<EntrySource> sources = readSources(reader);
@@ -215,14 +218,15 @@ public final class BlockRecords {
         }
         for (EntrySource source : sources) {
             StoredRecord unitRecord = Objects.requireNonNull(unitRecords.get(source.unitLocation()));
- Unit unit = UnitRecords.readUnit(unitRecord).unit();
+            Unit unit = UnitRecords.readUnit(unitRecord).unit();
             int instructionIndex = 0;
             for (Envelope envelope :
                     UnitPayload.parseEnvelopes(unit.payload(), rules.parameters(), rules.protocolVersion())) {
                 for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
                     if (source.includedInstructions().get(instructionIndex++)) {
                         Entry entry = readBuiltEntry(reader, header, entries.size(), envelope, payloadIndex);
-                        if (locators != null && !entry.attributes().getRecipients().isEmpty()) {
+                        if (locators != null
+                                && !entry.attributes().getRecipients().isEmpty()) {
                             locators[entries.size()] = locateBuiltEntry(unitRecord, envelope, payloadIndex, entry);
                         }
                         entries.add(entry);
@@ -231,7 +235,8 @@ public final class BlockRecords {
             }
         }
         MalformedException.checkRange("entryCount", entries.size(), header.entryCount(), header.entryCount());
-        return new BlockContent(checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
+        return new BlockContent(
+                checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
     }
 
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
@@ -239,7 +244,8 @@ public final class BlockRecords {
         return sources.stream().mapToLong(EntrySource::unitLocation).sorted().toArray();
     }
 
-    private static EntryLocator locateBuiltEntry(StoredRecord unitRecord, Envelope envelope, int payloadIndex, Entry entry) {
+    private static EntryLocator locateBuiltEntry(
+            StoredRecord unitRecord, Envelope envelope, int payloadIndex, Entry entry) {
         Bytes attributes = envelope.getAttributes(payloadIndex).getEncoded();
         return new EntryLocator.Built(
                 unitRecord.locatePart(attributes),

@@ -1,17 +1,18 @@
 package org.nauset.storage.log;
 
-import org.nauset.protocol.envelope.Attributes;
+import java.io.IOException;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
-import java.io.IOException;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.storage.file.Varints;
-import org.nauset.protocol.encoding.WireFormat;
+
 /** Where the bytes of one instruction of protocol version 4 are stored. They are read without a checksum, so the caller must hash them. */
 public sealed interface EntryLocator {
     /** In a whole block, the entry's encoding is contiguous. */
@@ -30,7 +31,8 @@ public sealed interface EntryLocator {
     }
 
     /** In a built block, a unit holds the attributes with the payload at location, and the client ID at the start of their envelope. */
-    record Built(long location, int sizeBytes, long envelopeLocation, int memberIndex, long ordinal, long sequence) implements EntryLocator {
+    record Built(long location, int sizeBytes, long envelopeLocation, int memberIndex, long ordinal, long sequence)
+            implements EntryLocator {
         /** After the format, the kind and the ordered flag. */
         private static final int CLIENT_ID_OFFSET = 3;
 
@@ -39,7 +41,16 @@ public sealed interface EntryLocator {
             Digest clientId = Digest.decode(cursor.readBytes(envelopeLocation + CLIENT_ID_OFFSET, Digest.SIZE_BYTES));
             ByteReader reader = new ByteReader(cursor.readBytes(location, sizeBytes));
             Attributes attributes = Attributes.readForEnvelope(reader, EntryKind.INSTRUCTION);
-            return new Entry(WireFormat.V4, position, EntryKind.INSTRUCTION, memberIndex, clientId, ordinal, sequence, reader.readBytes(), attributes.withDeadlineMillis(Envelope.NO_DEADLINE));
+            return new Entry(
+                    WireFormat.V4,
+                    position,
+                    EntryKind.INSTRUCTION,
+                    memberIndex,
+                    clientId,
+                    ordinal,
+                    sequence,
+                    reader.readBytes(),
+                    attributes.withDeadlineMillis(Envelope.NO_DEADLINE));
         }
 
         @Override
@@ -57,14 +68,16 @@ public sealed interface EntryLocator {
     static EntryLocator read(ByteReader reader, long previousLocation) {
         boolean isBuilt = reader.readBoolean();
         long location = previousLocation + Varints.readVarint(reader);
-        int sizeBytes = (int) MalformedException.checkRange("sizeBytes", Varints.readVarint(reader), 1, ProtocolParameters.UNIT_BYTES_LIMIT);
+        int sizeBytes = (int) MalformedException.checkRange(
+                "sizeBytes", Varints.readVarint(reader), 1, ProtocolParameters.UNIT_BYTES_LIMIT);
         if (!isBuilt) {
             return new Whole(location, sizeBytes);
         }
         long envelopeLocation = location - Varints.readVarint(reader);
         int memberIndex = (int) Varints.readVarint(reader);
         long ordinal = Varints.readVarint(reader);
-        return new Built(location, sizeBytes, envelopeLocation, memberIndex, ordinal, ordinal - Varints.readVarint(reader));
+        return new Built(
+                location, sizeBytes, envelopeLocation, memberIndex, ordinal, ordinal - Varints.readVarint(reader));
     }
 
     long location();

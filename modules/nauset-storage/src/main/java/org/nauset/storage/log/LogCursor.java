@@ -1,10 +1,10 @@
 package org.nauset.storage.log;
 
-import org.nauset.protocol.encoding.Bytes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.Locations;

@@ -234,7 +234,8 @@ final class NausetService extends NausetGrpc.NausetImplBase {
             List<KeyPublication> directory =
                     context.clients().findPublications(block.getHeader().directoryDigest());
             if (directory == null) {
-                throw new RefusalException(ServiceStatus.createUnavailableError("this validator lacks the key directory of height=" + block.getHeight()));
+                throw new RefusalException(ServiceStatus.createUnavailableError(
+                        "this validator lacks the key directory of height=" + block.getHeight()));
             }
             return InboxMessages.encodeDirectoryPage(block.checkpoint(), directory, request.getKnownVersion());
         });

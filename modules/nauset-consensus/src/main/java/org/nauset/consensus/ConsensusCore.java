@@ -538,6 +538,11 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public long countLagRounds(int peer) {
+            return graph.getQuorumRound() - graph.getNewestRound(peer);
+        }
+
+        @Override
         public boolean isFaulty(int peer) {
             return ConsensusCore.this.isFaulty(peer);
         }

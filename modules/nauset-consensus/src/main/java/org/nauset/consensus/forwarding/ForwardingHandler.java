@@ -40,6 +40,9 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
     /** A proxy probes with each unit while it gets more than this many bytes per second. */
     private static final double MIN_PROXY_RATE = 100;
 
+    /** A peer that is further behind is frozen, slow or withholding, although its allowance may be recent. */
+    private static final int MAX_PROXY_LAG_ROUNDS = 2;
+
     /** About the size of a unit's header. */
     private static final int UNIT_OVERHEAD_BYTES = 400;
 
@@ -53,6 +56,9 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         void requeueOwnUnits(long maxRound);
 
         boolean isFaulty(int peer);
+
+        /** How many rounds the peer's newest unit is below the highest quorum. */
+        long countLagRounds(int peer);
     }
 
     private final CoreContext context;
@@ -275,6 +281,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
     private boolean canForwardTo(int peer) {
         return isConnected(peer)
                 && context.ports().network().getPeerVersion(peer).supportsType(PeerMessage.Type.FORWARDED_ENVELOPES)
+                && callbacks.countLagRounds(peer) <= MAX_PROXY_LAG_ROUNDS
                 && !callbacks.isFaulty(peer);
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.PeerNetwork;
@@ -156,6 +157,16 @@ class ForwardingTest {
         runLoad(cluster, 4000, List.of(0), /* isMeasured= */ true);
 
         assertLatency(cluster, 2000);
+    }
+
+    @Test
+    void peerThatWithholdsItsUnitsIsNoProxy() {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
+        cluster.dropDeliveries(delivery -> delivery.sender() == 1 && delivery.message() instanceof UnitMessage);
+
+        runLoad(cluster, 4000, List.of(0), /* isMeasured= */ false);
+
+        assertThat(proxyIndexes).isNotEmpty().doesNotContain(1);
     }
 
     @Test

@@ -62,8 +62,8 @@ record CommandResult(int exitCode, String output, String errors) {
     /** A failure is a non-zero exit code and one line that names the cause. */
     CommandResult assertFailure(String... expectedTexts) {
         assertThat(exitCode).as(errors).isNotZero();
-        // On a slow machine, an audit also reports its progress.
-        assertThat(errors.replaceAll("(?m)^(Checked|Compared) up to .*\\n", ""))
+        // On a slow machine, audits and imports also report their progress.
+        assertThat(errors.replaceAll("(?m)^((Checked|Compared) up to .*|Added \\d+ blocks\\.)\\n", ""))
                 .hasLineCount(1)
                 .contains(expectedTexts);
         return this;

@@ -1,11 +1,13 @@
 package org.nauset.lab.check;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.nauset.lab.history.InboxHistory;
 import org.nauset.lab.history.ReaderHistory;
 import org.nauset.lab.history.ReconfigurationResult;
 import org.nauset.lab.history.ShardHistory;
@@ -68,6 +70,9 @@ public final class MergeCommand implements Callable<Integer> {
                         hasRetention)
                 .checkHistory(history, hasFinalQuorum, violationLog);
         checkReaders(scenario, history.readers(), violationLog);
+        InboxCheck inboxCheck =
+                new InboxCheck(scenario, measurements, InboxHistory.FILES.readResults(resultsDirectory));
+        inboxCheck.checkInboxes(history.orders(), violationLog);
         List<ReconfigurationResult> reconfigurations = ReconfigurationResult.FILES.readResults(resultsDirectory);
         checkReconfigurations(scenario, reconfigurations, violationLog);
         checkShards(scenario, shards, history.shards(), violationLog);
@@ -75,14 +80,16 @@ public final class MergeCommand implements Callable<Integer> {
         Violations violations = violationLog.getViolations();
         violations.descriptions().forEach(description -> System.err.println("violation: " + description));
         TimeSeriesFile.write(resultsDirectory.resolve("time-series.csv"), scenario, measurements);
-        String summary = JsonDocuments.formatDocument(
-                RunSummary.createSummary(
-                        scenario,
-                        measurements,
-                        history,
-                        reconfigurations,
-                        new RunSummary.Verdict(violations, hasFinalQuorum, uncheckedGatewayCount)),
-                false);
+        ObjectNode summaryNode = RunSummary.createSummary(
+                scenario,
+                measurements,
+                history,
+                reconfigurations,
+                new RunSummary.Verdict(violations, hasFinalQuorum, uncheckedGatewayCount));
+        if (scenario.load().sealsInstructions()) {
+            inboxCheck.addFields(summaryNode.putObject("inboxes"));
+        }
+        String summary = JsonDocuments.formatDocument(summaryNode, false);
         TextFiles.writeText(resultsDirectory.resolve("summary.json"), summary + "\n");
         System.out.println(summary);
         if (violations.count() > 0) {

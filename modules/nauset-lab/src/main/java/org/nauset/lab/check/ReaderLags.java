@@ -30,9 +30,7 @@ final class ReaderLags {
     ReaderLags(Scenario scenario, List<ShardMeasurements> shards, List<ReaderHistory> readers) {
         this.scenario = scenario;
         long warmupMillis = Math.round(scenario.load().warmupSeconds() * 1000);
-        NavigableMap<Long, Long> receiptMillis = new TreeMap<>();
-        shards.forEach(shard -> shard.blockReceiptMillis()
-                .forEach((position, millis) -> receiptMillis.merge(position, millis, Math::min)));
+        NavigableMap<Long, Long> receiptMillis = computeFirstReceiptMillis(shards);
         for (ReaderHistory reader : readers) {
             NavigableMap<Long, Long> arrivalMillis = new TreeMap<>();
             long endPosition = 0;
@@ -49,6 +47,14 @@ final class ReaderLags {
             });
             deliveriesByReader.put(reader.readerIndex(), deliveries);
         }
+    }
+
+    /** By the end position of the block. */
+    static NavigableMap<Long, Long> computeFirstReceiptMillis(List<ShardMeasurements> shards) {
+        NavigableMap<Long, Long> receiptMillis = new TreeMap<>();
+        shards.forEach(shard -> shard.blockReceiptMillis()
+                .forEach((position, millis) -> receiptMillis.merge(position, millis, Math::min)));
+        return receiptMillis;
     }
 
     /** For each reader that is not late, the highest lag of the blocks whose first receipt is in the interval. */

@@ -267,7 +267,8 @@ final class LocalRun implements AutoCloseable {
     }
 
     private void startLoadShards(int site, int connectionCount) throws IOException {
-        boolean hasReader = scenario.listReaders().stream().anyMatch(reader -> reader.site() == site);
+        boolean hasReader = scenario.load().sealsInstructions()
+                || scenario.listReaders().stream().anyMatch(reader -> reader.site() == site);
         int partCount = Math.max(hasReader ? 1 : 0, Math.ceilDiv(connectionCount, MAX_CONNECTIONS_PER_SHARD));
         List<Object> arguments = new ArrayList<>(List.of(
                 "load",

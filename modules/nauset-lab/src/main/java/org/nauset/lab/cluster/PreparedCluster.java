@@ -106,6 +106,10 @@ public final class PreparedCluster {
                 .asBytes();
     }
 
+    public static byte[] deriveInboxReaderSeed(Bytes dealtReaderSeed, int memberIndex) {
+        return deriveReaderSeed(dealtReaderSeed, -1 - memberIndex);
+    }
+
     /** The initial clients are the scenario's gateways, the dealt reader and the scenario's readers. */
     private static DealtCluster adaptCluster(DealtCluster cluster, Scenario scenario) {
         Genesis genesis = cluster.genesis();
@@ -122,6 +126,12 @@ public final class PreparedCluster {
         for (int index = 0; index < readerMembers.size(); index++) {
             byte[] publicKey = Ed25519Keys.derivePublicKey(deriveReaderSeed(cluster.getReaderSeed(), index));
             clients.add(new ClientIdentity(ClientRole.READER, readerMembers.get(index), Bytes.wrap(publicKey)));
+        }
+        for (int memberIndex = 0;
+                scenario.load().sealsInstructions() && memberIndex < scenario.validatorCount();
+                memberIndex++) {
+            byte[] publicKey = Ed25519Keys.derivePublicKey(deriveInboxReaderSeed(cluster.getReaderSeed(), memberIndex));
+            clients.add(new ClientIdentity(ClientRole.READER, memberIndex, Bytes.wrap(publicKey)));
         }
         List<Bytes> clientSeeds = new ArrayList<>(cluster.clientSeeds().subList(0, scenario.gatewayCount()));
         clientSeeds.add(cluster.getReaderSeed());

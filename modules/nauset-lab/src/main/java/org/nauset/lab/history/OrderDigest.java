@@ -10,7 +10,7 @@ import java.util.List;
  * @param segments the gap-free parts that were read, ascending
  * @param gatewayEntryCounts by gateway index, over all segments
  * @param gatewayHashes by gateway index, the sum of the {@link EntryHashes} over all segments
- * @param otherClientMembers the members with entries of a client that is not a gateway of the run
+ * @param otherClientMembers the members with entries, other than key publications, of a client that is not a gateway of the run
  */
 public record OrderDigest(
         int validatorIndex,
@@ -20,6 +20,7 @@ public record OrderDigest(
         List<Long> gatewayEntryCounts,
         List<Long> gatewayHashes,
         List<Integer> otherClientMembers,
+        int keyPublicationCount,
         Violations violations) {
 
     public static final ResultFiles<OrderDigest> FILES = new ResultFiles<>("order", OrderDigest.class);

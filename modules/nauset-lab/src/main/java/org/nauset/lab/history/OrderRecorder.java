@@ -7,9 +7,11 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.envelope.EntryKind;
 
 /** Reduces the blocks of one validator to an {@link OrderDigest}. Thread-safe; blocks may arrive in any order. */
 public final class OrderRecorder {
@@ -21,6 +23,7 @@ public final class OrderRecorder {
     private final AtomicLongArray gatewayEntryCounts;
     private final AtomicLongArray gatewayHashes;
     private final Set<Integer> otherClientMembers = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger keyPublicationCount = new AtomicInteger();
     /** Guarded by this. About 100 bytes per block: 7 MB after an hour at 20 blocks per second. */
     private final NavigableMap<Long, BlockDigest> blocksByFirstPosition = new TreeMap<>();
 
@@ -58,7 +61,9 @@ public final class OrderRecorder {
     private long recordEntry(Entry entry) {
         long hash = EntryHashes.computeHash(entry.computeLeaf());
         int gatewayIndex = gateways.findIndex(entry.clientId());
-        if (gatewayIndex < 0) {
+        if (entry.kind() == EntryKind.ENCRYPTION_KEY) {
+            keyPublicationCount.incrementAndGet();
+        } else if (gatewayIndex < 0) {
             otherClientMembers.add(entry.memberIndex());
         } else {
             gatewayEntryCounts.incrementAndGet(gatewayIndex);
@@ -94,6 +99,7 @@ public final class OrderRecorder {
                 copyToList(gatewayEntryCounts),
                 copyToList(gatewayHashes),
                 List.copyOf(otherClientMembers),
+                keyPublicationCount.get(),
                 violations.getViolations());
     }
 

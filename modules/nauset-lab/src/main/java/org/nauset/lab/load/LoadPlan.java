@@ -13,6 +13,7 @@ final class LoadPlan {
     private final double[] gatewayRates;
     private final List<Integer> gatewayIndexes;
     private final List<Integer> readerIndexes;
+    private final List<Integer> inboxMembers;
 
     /** @param site null for all sites */
     LoadPlan(Scenario scenario, @Nullable Integer site, int partIndex, int partCount) {
@@ -30,10 +31,19 @@ final class LoadPlan {
                 .get(partIndex);
         List<Integer> siteReaders =
                 selectIndexes(scenario.listReaders().stream().map(Reader::site).toList(), site);
-        // The first part has the busiest gateway, so readers fill the parts from the last.
-        readerIndexes = IntStream.range(0, siteReaders.size())
+        readerIndexes = selectPart(siteReaders, partIndex, partCount);
+        List<Integer> inboxSites = IntStream.range(
+                        0, scenario.load().sealsInstructions() ? scenario.validatorCount() : 0)
+                .mapToObj(scenario::getValidatorSite)
+                .toList();
+        inboxMembers = selectPart(selectIndexes(inboxSites, site), partIndex, partCount);
+    }
+
+    /** The first part has the busiest gateway, so readers fill the parts from the last. */
+    private static List<Integer> selectPart(List<Integer> indexes, int partIndex, int partCount) {
+        return IntStream.range(0, indexes.size())
                 .filter(rank -> partCount - 1 - rank % partCount == partIndex)
-                .mapToObj(siteReaders::get)
+                .mapToObj(indexes::get)
                 .toList();
     }
 
@@ -54,6 +64,11 @@ final class LoadPlan {
 
     List<Integer> getReaderIndexes() {
         return readerIndexes;
+    }
+
+    /** The members whose keys this shard publishes, and whose inboxes it reads. */
+    List<Integer> getInboxMembers() {
+        return inboxMembers;
     }
 
     /** Returns the instructions per second of the shard's gateways. */

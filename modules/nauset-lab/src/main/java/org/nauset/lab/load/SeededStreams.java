@@ -21,6 +21,11 @@ final class SeededStreams {
         return Bytes.wrap(payload);
     }
 
+    /** Returns one of the memberCount - 1 members other than senderIndex, each with the same probability. */
+    static int drawRecipient(long seed, int gatewayIndex, long arrivalIndex, int senderIndex, int memberCount) {
+        return (senderIndex + createStream(~seed, gatewayIndex, arrivalIndex).nextInt(1, memberCount)) % memberCount;
+    }
+
     private static SplittableRandom createStream(long seed, int gatewayIndex, long streamIndex) {
         return new SplittableRandom(mixBits(mixBits(mixBits(seed) + gatewayIndex) + streamIndex));
     }

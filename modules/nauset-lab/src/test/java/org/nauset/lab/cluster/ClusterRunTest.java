@@ -59,6 +59,27 @@ class ClusterRunTest {
     }
 
     @Test
+    void deliversSealedInstructionsAcrossAKillAndAGatewayRestart() throws Exception {
+        Path scenario = writeScenario("\"none\"", """
+                {"at_seconds": 1, "until_seconds": 3, "action": "kill", "validators": [0]},
+                {"at_seconds": 2, "action": "gateway_restart"}""", DRAIN_SECONDS);
+        Files.writeString(
+                scenario, Files.readString(scenario).replace("\"rate\"", "\"seals_instructions\": true, \"rate\""));
+
+        JsonNode summary = startLab("run", scenario, "--output-dir", directory.resolve("output"))
+                .waitForSummary();
+
+        assertThat(summary.path("violation_count").intValue())
+                .as(summary.toString())
+                .isZero();
+        assertThat(summary.at("/inboxes/is_compared").booleanValue()).isTrue();
+        assertThat(summary.at("/inboxes/unread_second_count").longValue()).isZero();
+        assertThat(summary.at("/inboxes/entry_count").longValue())
+                .isPositive()
+                .isEqualTo(summary.path("order_length").longValue() - 4);
+    }
+
+    @Test
     void removesProcessesAndDataWhenTerminated() throws Exception {
         Path output = directory.resolve("output");
         Process run = startLab("run", writeScenario("\"none\"", "", DRAIN_SECONDS), "--output-dir", output)

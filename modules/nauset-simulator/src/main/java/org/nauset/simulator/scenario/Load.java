@@ -13,6 +13,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param capacity the instructions per second that the cluster sustains, from which the summary derives a member's
  *     share; 0 if unknown
  * @param drainSeconds the longest wait for outstanding receipts after the load
+ * @param sealsInstructions true if each instruction is sealed for one other member, and every member reads its inbox
  * @param traceFile an absolute path, or empty for Poisson arrivals
  * @param gatewayCounts the length of each member's contiguous gateway range, or empty for gateway g at member g mod n
  */
@@ -25,6 +26,7 @@ public record Load(
         double zipfExponent,
         int payloadBytes,
         int maxEnvelopeInstructions,
+        boolean sealsInstructions,
         String traceFile,
         List<Integer> gatewayCounts,
         List<Burst> bursts) {

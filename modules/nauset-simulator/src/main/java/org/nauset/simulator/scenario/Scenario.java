@@ -54,6 +54,9 @@ public record Scenario(
             checkIndexes("validators", reader.validators(), membership.countValidators());
         }
         lateReaders = List.copyOf(lateReaders);
+        if (load.sealsInstructions() && membership.listPermanentMembers().size() < Math.max(2, validatorCount)) {
+            throw new IllegalArgumentException("seals_instructions needs at least 2 members, and none that is removed");
+        }
         checkRange("gateway_count", gatewayCount, 1, MAX_GATEWAY_COUNT);
         checkRange("payload_bytes", load.payloadBytes(), 0, parameters.maxPayloadBytes());
         if (!network.validatorSites().isEmpty()) {

@@ -34,7 +34,8 @@ public final class ScenarioFile {
             """;
     private static final String LOAD_DEFAULTS = """
             {"rate": 0, "warmup_seconds": 0, "drain_seconds": 60, "zipf_exponent": 1.0, "payload_bytes": 300,
-             "max_envelope_instructions": 1, "trace_file": "", "gateway_counts": [], "bursts": [], "capacity": 0}
+             "max_envelope_instructions": 1, "seals_instructions": false,
+             "trace_file": "", "gateway_counts": [], "bursts": [], "capacity": 0}
             """;
     private static final String FAULT_DEFAULTS = """
             {"at_seconds": 0, "until_seconds": %s, "validators": [], "peers": [], "gateways": [],

@@ -33,8 +33,8 @@ public final class CreditAllocator {
     /** Each grant costs two packets and a signature in a unit, so a partial one has at least this fraction of the base cost. */
     private static final double MIN_GRANT_FRACTION = 0.25;
 
-    /** About five payments. With ten, the onset of an overload filled the sockets of validators with many slow gateways. */
-    private static final long MIN_STANDING_COST = 2048;
+    /** About ten payments. Renewals then cost a slow gateway one response per five, and it rarely waits during a failover. */
+    private static final long MIN_STANDING_COST = 4 << 10;
 
     /** Several rounds, because each unit makes room for a moment. */
     private static final long SHORTAGE_MILLIS = 1000;

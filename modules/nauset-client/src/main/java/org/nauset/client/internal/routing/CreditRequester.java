@@ -57,7 +57,8 @@ final class CreditRequester {
     boolean isSurge(long nowMillis) {
         long periodCount = Math.min(USUAL_PERIOD_COUNT, 1 + (nowMillis - startMillis) / LOOKAHEAD_MILLIS);
         return recentCost.getSum(nowMillis)
-                > MIN_REQUEST_COST + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / periodCount;
+                > FlowParameters.MIN_SURGE_COST
+                        + FlowParameters.SURGE_FACTOR * usualCost.getSum(nowMillis) / periodCount;
     }
 
     /** True under overload, and shortly after a link has lacked credit in a surge, or with a claim of overload. */

@@ -41,6 +41,9 @@ public final class FlowParameters {
     /** A gateway at this multiple of its usual rate suspects an overload, and not a faulty link, when it lacks credit. */
     static final long SURGE_FACTOR = 2;
 
+    /** A surge exceeds that by about ten payments per second, which chance does not explain. */
+    static final long MIN_SURGE_COST = 4 << 10;
+
     /** By this wait, all links have been asked for credit and have answered. */
     static final long CLAIM_WAIT_MILLIS = 700;
 

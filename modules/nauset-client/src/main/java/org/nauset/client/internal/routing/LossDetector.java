@@ -155,8 +155,8 @@ final class LossDetector {
         if (!envelope.isResumed) {
             timing.recordLatency(sentMillis, envelope.copies.size() == 1, header, nowMillis);
         }
-        // Enough to move one timeout of envelopes twice.
-        double maxBudget = PROBE_ENVELOPE_COUNT + 2 * envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
+        // Enough to move one timeout of envelopes.
+        double maxBudget = PROBE_ENVELOPE_COUNT + envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
         resendBudget = Math.min(maxBudget, resendBudget + BUDGET_PER_ENVELOPE);
     }
 

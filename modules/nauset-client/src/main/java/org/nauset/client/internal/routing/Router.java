@@ -389,8 +389,7 @@ public final class Router {
                 nowMillis);
         timing.setCreditState(
                 overload.isOverloaded(nowMillis),
-                requester.suspectsOverload(nowMillis)
-                        || OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
+                OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
         long requestMillis = requester.requestCredit(
                 envelopes.getQueuedCost() + waiting.getCost(),
                 waitedMillis,

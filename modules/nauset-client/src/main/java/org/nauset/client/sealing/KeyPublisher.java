@@ -53,14 +53,23 @@ public final class KeyPublisher {
      * Publishes the keyring's unpublished key, or else a new one. So each successful call rotates the member's key.
      *
      * @param retiresPrevious if true, instructions that are sealed for an earlier key become undeliverable
-     * @throws ClientException MALFORMED if the keyring has several unpublished keys, or any at a retirement; REGISTRY_FULL after 64 keys in one epoch; or
-     *     UNAVAILABLE, whose message names a key that may still become final
+     * @throws ClientException MALFORMED if the keyring has several unpublished keys, any at a retirement, or one that only
+     *     another member has published; REGISTRY_FULL after 64 keys in one epoch; or UNAVAILABLE, whose message names a key that may still become final
      */
     public PublishedKey publishKey(Keyring keyring, boolean retiresPrevious, Duration timeout) {
         long startNanos = System.nanoTime();
         KeyDirectory directory = confirmDirectory(timeout);
         List<Bytes> unpublishedKeys = new ArrayList<>(keyring.listPublicKeys());
-        directory.getPublications().forEach(publication -> unpublishedKeys.remove(publication.publicKey()));
+        listOwnKeys(directory).forEach(key -> unpublishedKeys.remove(key.publication().publicKey()));
+        for (KeyPublication publication : directory.getPublications()) {
+            // A publication proves no possession, so it may be either that member's key or its copy of a pending one.
+            if (unpublishedKeys.contains(publication.publicKey())) {
+                throw new ClientException(
+                        ErrorCode.MALFORMED,
+                        "the keyring has publicKey=%s, which only memberIndex=%s has published; name the key to publish with --public-key"
+                                .formatted(publication.publicKey().toHex(), publication.memberIndex()));
+            }
+        }
         if (unpublishedKeys.size() > 1) {
             throw new ClientException(
                     ErrorCode.MALFORMED,

@@ -66,6 +66,24 @@ class KeyPublisherTest extends SealingFixture {
                 .hasMessageContaining("the keyring lacks the private key");
     }
 
+    /** A validator sees a publication before it is final, and its member can publish the same public key first. */
+    @Test
+    void aCopyOfTheUnpublishedKeyCausesNoRotationToAKeyThatTheReadersLack() {
+        Bytes publicKey = keyring.createKey();
+        cluster.orderEnvelope(Envelope.signKeyPublication(
+                cluster.getContext().getSigningContext(),
+                cluster.getMemberCredentials(3).getKey(),
+                0,
+                new KeyPublication(3, publicKey, false)));
+
+        assertThatThrownBy(() -> publisher.publishKey(keyring, false, TIMEOUT))
+                .hasMessageContainingAll(publicKey.toHex(), "memberIndex=3", "--public-key");
+        assertThat(keyring.listPublicKeys()).containsExactly(publicKey);
+        assertThat(publisher.publishKey(keyring, publicKey, false, TIMEOUT).publication())
+                .isEqualTo(new KeyPublication(1, publicKey, false));
+        assertThat(publisher.publishKey(keyring, false, TIMEOUT).directoryVersion()).isEqualTo(5);
+    }
+
     @Test
     void reportsThatAConcurrentPublicationHasWon() {
         KeyPublication other = new KeyPublication(1, keyrings.openKeyring(3).createKey(), false);

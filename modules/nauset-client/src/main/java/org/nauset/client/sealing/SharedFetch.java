@@ -11,6 +11,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.concurrent.GuardedFuture;
+import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.KeyDirectory;
 
@@ -21,9 +22,11 @@ import org.nauset.protocol.sealing.KeyDirectory;
 final class SharedFetch implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 30;
 
+    private record Run(Caller caller, CompletableFuture<KeyDirectory> result) {}
+
     private final Function<Credentials, KeyDirectory> fetcher;
     private final ThreadPoolExecutor executor;
-    private @Nullable CompletableFuture<KeyDirectory> waitingRun;
+    private @Nullable Run waitingRun;
 
     SharedFetch(Function<Credentials, KeyDirectory> fetcher) {
         this.fetcher = fetcher;
@@ -36,16 +39,18 @@ final class SharedFetch implements AutoCloseable {
                 CallbackGuard.createThreadFactory("nauset-key-directory"));
     }
 
-    /** The run uses the credentials of its first caller. */
+    /** A run uses the credentials of its first caller. If those are refused, the other callers get a further run. */
     synchronized CompletableFuture<KeyDirectory> requestRun(Credentials credentials) {
         if (waitingRun == null) {
             try {
-                waitingRun = CompletableFuture.supplyAsync(() -> runFetch(credentials), executor);
+                waitingRun = new Run(credentials.getCaller(), CompletableFuture.supplyAsync(() -> runFetch(credentials), executor));
             } catch (RejectedExecutionException exception) {
                 return CompletableFuture.failedFuture(createClosedError());
             }
         }
-        return GuardedFuture.createCopy(waitingRun);
+        boolean usesOwnCredentials = waitingRun.caller().equals(credentials.getCaller());
+        return GuardedFuture.createCopy(waitingRun.result().exceptionallyCompose(failure ->
+                !usesOwnCredentials && isCredentialsError(failure) ? requestRun(credentials) : CompletableFuture.failedFuture(failure)));
     }
 
     /** The waiting run still starts, and must notice the closure by itself. */
@@ -56,6 +61,11 @@ final class SharedFetch implements AutoCloseable {
 
     static ClientException createClosedError() {
         return new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
+    }
+
+    private static boolean isCredentialsError(Throwable failure) {
+        return failure.getCause() instanceof ClientException error
+                && (error.getCode() == ErrorCode.REVOKED || error.getCode() == ErrorCode.NOT_ENROLLED);
     }
 
     private KeyDirectory runFetch(Credentials credentials) {

@@ -6,6 +6,8 @@ const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfS
 
 export type HpkeKeyPair = Awaited<ReturnType<typeof suite.kem.deriveKeyPair>>;
 
+let hasCheckedEphemeralKey = false;
+
 export function deriveKeyPair(keyMaterial: Buffer): Promise<HpkeKeyPair> {
   return suite.kem.deriveKeyPair(keyMaterial);
 }
@@ -28,6 +30,13 @@ export async function encryptMessage(
     plaintext,
     associatedData,
   );
+  // The library documents ekm as a parameter for tests. If a release ignored it, every valid payload would appear invalid.
+  if (!hasCheckedEphemeralKey) {
+    if (!Buffer.from(enc).equals(await encodePublicKey(await deriveKeyPair(ephemeralKeyMaterial)))) {
+      throw new Error("the installed @hpke/core ignores the parameter ekm; expected the versions in package-lock.json");
+    }
+    hasCheckedEphemeralKey = true;
+  }
   return Buffer.concat([Buffer.from(enc), Buffer.from(ct)]);
 }
 

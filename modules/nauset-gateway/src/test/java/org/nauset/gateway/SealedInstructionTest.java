@@ -3,6 +3,7 @@ package org.nauset.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nauset.client.fake.FakeCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeValidator;
@@ -22,21 +25,23 @@ import org.nauset.client.sealing.Instruction;
 import org.nauset.gateway.internal.store.SqliteDatabases;
 import org.nauset.gateway.internal.store.TestDatabases;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.epoch.EpochProof;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.OpenedPayload;
 
 /** The gateway belongs to member 0. */
+@ParameterizedClass
+@EnumSource(TestDatabases.Product.class)
 class SealedInstructionTest extends GatewayFixture {
     private static final String SECRET_TEXT = "pay 100 to account CH9300762011623852957";
     private static final Bytes PAYMENT = Bytes.wrap(SECRET_TEXT.getBytes(ISO_8859_1));
     private static final Instruction SEALED = Instruction.createSealed(PAYMENT, Set.of(2));
 
     private MemberKeyrings keyrings;
-
-    SealedInstructionTest() {
-        product = TestDatabases.Product.SQLITE;
-    }
 
     @BeforeEach
     void publishKeys(@TempDir Path directory) {
@@ -82,7 +87,12 @@ class SealedInstructionTest extends GatewayFixture {
         waitForResult(gateway.submit("k", SEALED));
         waitForResult(gateway.submit("public", Bytes.wrap("a public payload".getBytes(ISO_8859_1))));
         endCensorship(gateway);
-        assertThat(readJournalFiles()).contains("a public payload").doesNotContain(SECRET_TEXT);
+        if (databases instanceof SqliteDatabases sqlite) {
+            // Both products store the same row content.
+            assertThat(readFiles(sqlite.directory()))
+                    .contains("a public payload")
+                    .doesNotContain(SECRET_TEXT);
+        }
 
         assertThat(waitForOutcome(openActiveGateway("a").find("k")).status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(keyrings.openInstructions(2))
@@ -135,6 +145,28 @@ class SealedInstructionTest extends GatewayFixture {
     }
 
     @Test
+    void aPaidKeyIsAnsweredAfterItsRecipientsRemoval() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        Committee committee = cluster.getContext().getCommittee();
+        String recipientName = committee.members().get(2).name();
+        Outcome outcome = waitForOutcome(gateway.submit("k", SEALED));
+        EpochProof proof = cluster.createEpochProof(
+                new ProposalBuilder(committee, 0)
+                        .removeMember(2)
+                        .putMember(SampleChange.createMember(4))
+                        .build(),
+                4);
+        cluster.getValidators().forEach(validator -> validator.setEpochProofs(proof));
+        waitForOutcome(gateway.submit("public", PAYMENT));
+        waitUntil(() -> cluster.getContext().getCommittee().epoch() == 1);
+
+        assertThat(waitForResult(gateway.resolveRecipients(recipientName))).containsExactly(2);
+        assertThat(waitForOutcome(gateway.submit("k", SEALED))).isEqualTo(outcome);
+        assertThatThrownBy(() -> waitForResult(gateway.submit("k2", SEALED)))
+                .hasMessageContainingAll("MALFORMED", "memberIndex=2 is not a member");
+    }
+
+    @Test
     void theSizeLimitCountsTheKeyBlock() throws Exception {
         DurableGateway gateway = openActiveGateway("a");
         int maxBytes = gateway.getMaxPayloadBytes(SEALED);
@@ -157,9 +189,9 @@ class SealedInstructionTest extends GatewayFixture {
         assertThatThrownBy(() -> waitForResult(gateway.submit("k", SEALED))).hasMessageContaining("withRequestSecret");
     }
 
-    private String readJournalFiles() throws IOException {
+    private static String readFiles(Path directory) throws IOException {
         StringBuilder content = new StringBuilder();
-        try (Stream<Path> files = Files.walk(((SqliteDatabases) databases).directory())) {
+        try (Stream<Path> files = Files.walk(directory)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 content.append(Files.readString(file, ISO_8859_1));
             }

@@ -60,7 +60,8 @@ public final class KeyPublisher {
         long startNanos = System.nanoTime();
         KeyDirectory directory = confirmDirectory(timeout);
         List<Bytes> unpublishedKeys = new ArrayList<>(keyring.listPublicKeys());
-        listOwnKeys(directory).forEach(key -> unpublishedKeys.remove(key.publication().publicKey()));
+        listOwnKeys(directory)
+                .forEach(key -> unpublishedKeys.remove(key.publication().publicKey()));
         for (KeyPublication publication : directory.getPublications()) {
             // A publication proves no possession, so it may be either that member's key or its copy of a pending one.
             if (unpublishedKeys.contains(publication.publicKey())) {

@@ -43,14 +43,18 @@ final class SharedFetch implements AutoCloseable {
     synchronized CompletableFuture<KeyDirectory> requestRun(Credentials credentials) {
         if (waitingRun == null) {
             try {
-                waitingRun = new Run(credentials.getCaller(), CompletableFuture.supplyAsync(() -> runFetch(credentials), executor));
+                waitingRun = new Run(
+                        credentials.getCaller(), CompletableFuture.supplyAsync(() -> runFetch(credentials), executor));
             } catch (RejectedExecutionException exception) {
                 return CompletableFuture.failedFuture(createClosedError());
             }
         }
         boolean usesOwnCredentials = waitingRun.caller().equals(credentials.getCaller());
-        return GuardedFuture.createCopy(waitingRun.result().exceptionallyCompose(failure ->
-                !usesOwnCredentials && isCredentialsError(failure) ? requestRun(credentials) : CompletableFuture.failedFuture(failure)));
+        return GuardedFuture.createCopy(waitingRun
+                .result()
+                .exceptionallyCompose(failure -> !usesOwnCredentials && isCredentialsError(failure)
+                        ? requestRun(credentials)
+                        : CompletableFuture.failedFuture(failure)));
     }
 
     /** The waiting run still starts, and must notice the closure by itself. */

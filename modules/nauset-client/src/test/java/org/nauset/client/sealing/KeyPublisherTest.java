@@ -81,7 +81,8 @@ class KeyPublisherTest extends SealingFixture {
         assertThat(keyring.listPublicKeys()).containsExactly(publicKey);
         assertThat(publisher.publishKey(keyring, publicKey, false, TIMEOUT).publication())
                 .isEqualTo(new KeyPublication(1, publicKey, false));
-        assertThat(publisher.publishKey(keyring, false, TIMEOUT).directoryVersion()).isEqualTo(5);
+        assertThat(publisher.publishKey(keyring, false, TIMEOUT).directoryVersion())
+                .isEqualTo(5);
     }
 
     @Test

@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
@@ -82,6 +85,51 @@ class SealingTest {
             }
             assertThat(opener.openEntry(createEntry(sealed), directory).plaintext())
                     .isEqualTo(PAYMENT);
+        }
+    }
+
+    /** The small-order coordinates, and the encodings p, p + 1 and 2^256 - 1, in little-endian order. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "0000000000000000000000000000000000000000000000000000000000000000",
+                "0100000000000000000000000000000000000000000000000000000000000000",
+                "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+                "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+                "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+                "ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff"
+            })
+    void aDegeneratePointIsNoAdmissibleKeyAndMakesASlotInvalidForBothParties(String pointHex) {
+        Bytes point = Bytes.parseHex(pointHex);
+        assertThat(HpkeKeys.isAdmissibleKey(point.toByteArray())).isFalse();
+
+        SealedPayload sealed = sealer.sealPayload(directory, Set.of(2), PAYMENT);
+        byte[] changed = sealed.payload().toByteArray();
+        point.toByteBuffer().get(changed, KeyBlock.SLOT_BYTES, point.getLength());
+        Entry entry = createEntry(new SealedPayload(sealed.attributes(), Bytes.wrap(changed)));
+        assertThat(List.of(openEntry(SENDER, entry), openEntry(2, entry))).containsOnly(OpenedPayload.INVALID);
+    }
+
+    /** Member 0 has the first slot, so member 2 opens that one if it holds a copy of its key. */
+    @Test
+    void aCopiedKeyOrAKeyOnTheTwistChangesNoOtherPartysResult() {
+        Bytes twistKey = Bytes.parseHex("02" + "00".repeat(31));
+        for (Bytes publicKey : List.of(keyrings.get(2).listPublicKeys().get(0), twistKey)) {
+            directory = directory.withPublications(List.of(new KeyPublication(0, publicKey, true)));
+            SealedPayload sealed = sealer.sealPayload(directory, Set.of(0, 2), PAYMENT);
+            byte[] changed = sealed.payload().toByteArray();
+            changed[3 * KeyBlock.SLOT_BYTES - 1] ^= 1;
+
+            for (int memberIndex : List.of(SENDER, 2)) {
+                assertThat(openEntry(memberIndex, createEntry(sealed)).plaintext())
+                        .isEqualTo(PAYMENT);
+                assertThat(openEntry(
+                                memberIndex, createEntry(new SealedPayload(sealed.attributes(), Bytes.wrap(changed)))))
+                        .isEqualTo(OpenedPayload.INVALID);
+            }
+            assertThat(openEntry(0, createEntry(sealed))).isEqualTo(OpenedPayload.KEY_UNAVAILABLE);
         }
     }
 

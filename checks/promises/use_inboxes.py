@@ -127,7 +127,12 @@ class InboxCheck(ClientCheck):
         os.kill(self.process_ids[LIAR], signal.SIGKILL)
         wait_until("the liar's exit", lambda: not Path(f"/proc/{self.process_ids[LIAR]}/fd/0").exists())
         validator_directory = self.directory / "validators" / str(LIAR)
-        command: list[str | Path] = [java, "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-Xmx512m"]
+        command: list[str | Path] = [
+            java,
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Xmx512m",
+        ]
         command += ["-cp", REPOSITORY_ROOT / "modules/nauset-lab/target/lib/*", "org.nauset.lab.fault.LabValidatorMain"]
         command += [validator_directory / "validator.toml", self.lab_directory / "scenario.json", self.lab_directory]
         with (validator_directory / "liar.log").open("a") as log:

@@ -20,6 +20,7 @@ import org.nauset.client.sealing.RecipientNames;
 import org.nauset.gateway.internal.cluster.NetworkClusterPort;
 import org.nauset.gateway.internal.journal.SqlJournalPort;
 import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.gateway.internal.port.GatewayClock;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.gateway.internal.session.InstanceContext;
 import org.nauset.gateway.internal.session.Request;
@@ -62,6 +63,7 @@ public final class DurableGateway implements AutoCloseable {
             Credentials credentials,
             JournalSettings journalSettings,
             Supplier<ClusterPort> clusterOpener,
+            GatewayClock clock,
             Duration journalTimeout,
             Duration startTimeout) {
         RequestSecret secret = new RequestSecret(
@@ -71,7 +73,7 @@ public final class DurableGateway implements AutoCloseable {
         context = new InstanceContext(
                 journal,
                 cluster,
-                new SystemClock(),
+                clock,
                 new SecureRandom()::nextLong,
                 secret,
                 journalSettings.keyRetention);
@@ -101,6 +103,7 @@ public final class DurableGateway implements AutoCloseable {
                 credentials,
                 journal,
                 () -> new NetworkClusterPort(context, credentials, settings),
+                new SystemClock(),
                 JOURNAL_TIMEOUT,
                 START_TIMEOUT);
     }

@@ -36,6 +36,7 @@ import org.nauset.client.member.MemberClient;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.cluster.NetworkClusterPort;
 import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.gateway.internal.port.GatewayClock;
 import org.nauset.gateway.internal.store.DatabaseFaults;
 import org.nauset.gateway.internal.store.TestDatabases;
 import org.nauset.protocol.block.Entry;
@@ -64,6 +65,7 @@ abstract class GatewayFixture {
     final DatabaseFaults faults = new DatabaseFaults();
     GatewaySettings gatewaySettings = GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(1);
     Duration startTimeout = FakeCluster.TIMEOUT;
+    Duration wallOffset = Duration.ZERO;
     Duration journalTimeout = FakeCluster.TIMEOUT;
     /** What the instances take for the cluster's limit; 0 for the real one. */
     volatile int maxPayloadBytes;
@@ -107,6 +109,18 @@ abstract class GatewayFixture {
         return new JournalSettings(faults.wrapConnector(journal.connector), journal.keyRetention);
     }
 
+    private record OffsetClock(GatewayClock clock, Duration wallOffset) implements GatewayClock {
+        @Override
+        public long getWallMillis() {
+            return clock.getWallMillis() + wallOffset.toMillis();
+        }
+
+        @Override
+        public long getMonotonicMillis() {
+            return clock.getMonotonicMillis();
+        }
+    }
+
     DurableGateway openGateway(JournalSettings journal) {
         return openGateway(journal, cluster.getGatewayCredentials(0));
     }
@@ -117,6 +131,7 @@ abstract class GatewayFixture {
                 credentials,
                 journal,
                 () -> openClusterPort(credentials),
+                new OffsetClock(new SystemClock(), wallOffset),
                 journalTimeout,
                 startTimeout);
         gateways.add(gateway);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.FakeCluster;
@@ -21,7 +22,9 @@ import org.nauset.client.gateway.Outcome;
 import org.nauset.client.gateway.Submission;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.store.TestDatabases;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -100,7 +103,9 @@ class UpgradeTest extends GatewayFixture {
             }
         }
         cluster.activateSessionVersion();
+        convertJournal();
 
+        wallOffset = Duration.ofHours(1);
         for (int startIndex = 0; startIndex < 2; startIndex++) {
             DurableGateway gateway = openUpgradedGateway();
             waitForPhase(gateway, Phase.ACTIVE);
@@ -112,6 +117,62 @@ class UpgradeTest extends GatewayFixture {
             gateway.close();
         }
         assertOrderedOnce(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void similarKeyWithAnEqualPayloadIsPaidOnceThePendingKeyIsRepeated(boolean isPendingRowFinal) throws Exception {
+        if (isPendingRowFinal) {
+            try (Gateway earlier = cluster.openGateway(0)) {
+                FakeCluster.waitForOutcome(earlier.submit(35, createPayload(2)));
+            }
+        }
+        cluster.activateSessionVersion();
+        convertJournal();
+
+        wallOffset = Duration.ofHours(-1);
+        DurableGateway first = openUpgradedGateway();
+        waitForPhase(first, Phase.ACTIVE);
+        assertRefused(first.submit("k6", createPayload(2)), ErrorCode.UNAVAILABLE);
+        Outcome repeated = waitForOutcome(first.submit("k2", createPayload(2)));
+        first.close();
+
+        DurableGateway second = openUpgradedGateway();
+        waitForPhase(second, Phase.ACTIVE);
+        Outcome similar = waitForOutcome(second.submit("k6", createPayload(2)));
+        assertThat(similar.status()).isEqualTo(Outcome.Status.FINAL);
+        assertThat(similar).isNotEqualTo(repeated);
+    }
+
+    /** A flipped bit has changed the pending originalKey to storedKey, whose own row is final or pending with an equal payload. */
+    @ParameterizedTest
+    @CsvSource({"k9, k1, 1", "k7, k3, 3"})
+    void keyThatTwoRowsHaveConfirmsNeither(String originalKey, String storedKey, int payloadIndex) throws Exception {
+        Bytes payload = createPayload(payloadIndex);
+        String literalFormat = product == TestDatabases.Product.SQLITE ? "X'%s'" : "'\\x%s'";
+        databases.executeSql(
+                "a",
+                "UPDATE nauset_pending SET idempotency_key = '%s', payload = %s, payload_digest = %s WHERE sequence = 35"
+                        .formatted(
+                                storedKey,
+                                literalFormat.formatted(payload.toHex()),
+                                literalFormat.formatted(
+                                        EntryLeaf.computePayloadDigest(payload).toBytes().toHex())));
+        try (Gateway earlier = cluster.openGateway(0)) {
+            FakeCluster.waitForOutcome(earlier.submit(35, payload));
+            FakeCluster.waitForOutcome(earlier.submit(36, createPayload(3)));
+        }
+        cluster.activateSessionVersion();
+        convertJournal();
+
+        wallOffset = Duration.ofHours(1);
+        DurableGateway gateway = openUpgradedGateway();
+        waitForPhase(gateway, Phase.ACTIVE);
+        waitForOutcome(gateway.submit(storedKey, payload));
+        assertThatThrownBy(() -> waitForResult(gateway.submit(originalKey, payload)))
+                .cause()
+                .isInstanceOf(AmbiguousKeyException.class)
+                .hasMessageContaining("pending under idempotency_key=" + storedKey);
     }
 
     @Test
@@ -141,6 +202,12 @@ class UpgradeTest extends GatewayFixture {
             gateway.close();
         }
         assertOrderedOnce(2);
+    }
+
+    private void convertJournal() throws Exception {
+        try (DurableGateway gateway = openUpgradedGateway()) {
+            waitForPhase(gateway, Phase.ACTIVE);
+        }
     }
 
     /** The dump's outcomes are within its retention. */

@@ -3,9 +3,11 @@ package org.nauset.gateway.internal.migration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords;
 import org.nauset.gateway.internal.port.JournalException;
@@ -33,6 +35,8 @@ public final class EarlierEntries implements EarlierRecords {
     private final UnconfirmedKeys unconfirmedKeys;
     private final UnattributedEntries unattributedEntries;
     private final @Nullable OldOutcomes oldOutcomes;
+    /** A binding's key is listed only once its number is closed. Until then, the gateway accepts only the journal's keys. */
+    private final Set<Query> deferredConfirmations = new LinkedHashSet<>();
 
     /** @param oldOutcomes null if the journal cannot have had an earlier format */
     public EarlierEntries(
@@ -100,6 +104,15 @@ public final class EarlierEntries implements EarlierRecords {
             if (row.key().equals(RowKeys.computeBindingKey(row.sortValue()))) {
                 unconfirmedKeys.addKey(ByteReader.decode(row.content(), KeyBinding::read), nowMillis);
             }
+        }
+    }
+
+    @Override
+    public void confirmKeys(List<Query> submissions) throws JournalException {
+        deferredConfirmations.addAll(submissions);
+        if (openSequences.getTotals().rowCount() == 0) {
+            unconfirmedKeys.removeKeys(deferredConfirmations);
+            deferredConfirmations.clear();
         }
     }
 

@@ -16,6 +16,7 @@ import org.nauset.protocol.envelope.EntryKind;
  *
  * @param openTagOffset how far the key's tag is below sequence; 0 if the journal had its receipt, or without a tag
  * @param isCancelledWithoutTag whether the journal may have signed an untagged cancellation of it
+ * @param isDuplicate whether another row has the key too, so that its submission confirms only one of them
  */
 record KeyBinding(
         String key,
@@ -23,7 +24,8 @@ record KeyBinding(
         Digest payloadDigest,
         @Nullable Instant deadline,
         int openTagOffset,
-        boolean isCancelledWithoutTag) {
+        boolean isCancelledWithoutTag,
+        boolean isDuplicate) {
     static KeyBinding read(ByteReader reader) {
         return new KeyBinding(
                 StoredValues.readIdempotencyKey(reader),
@@ -31,6 +33,7 @@ record KeyBinding(
                 reader.readDigest(),
                 StoredValues.decodeDeadline(reader.readLong()),
                 reader.readInt(),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
@@ -40,7 +43,12 @@ record KeyBinding(
                 .writeDigest(payloadDigest)
                 .writeLong(StoredValues.encodeDeadline(deadline))
                 .writeInt(openTagOffset)
-                .writeBoolean(isCancelledWithoutTag);
+                .writeBoolean(isCancelledWithoutTag)
+                .writeBoolean(isDuplicate);
+    }
+
+    KeyBinding markDuplicate() {
+        return new KeyBinding(key, sequence, payloadDigest, deadline, openTagOffset, isCancelledWithoutTag, true);
     }
 
     /**

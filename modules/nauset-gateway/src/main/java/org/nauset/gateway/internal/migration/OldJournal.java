@@ -38,6 +38,9 @@ public final class OldJournal {
     private final Map<String, Object> counters;
     private final List<PendingRow> pendingRows = new ArrayList<>();
     private final List<KeyBinding> bindings = new ArrayList<>();
+    /** For each pending key, the pending rows and outcomes that have it. */
+    private final Map<String, Integer> rowCountsByKey = new HashMap<>();
+
     private final LongStream.Builder orphanSequences = LongStream.builder();
     private final Totals outcomeTotals;
     private long endMillis;
@@ -104,7 +107,8 @@ public final class OldJournal {
             state.firstTagSequence = getCounter("first_tag_sequence");
             state.firstSessionTagSequence = getCounter("first_session_tag_sequence");
         }
-        bindings.forEach(target::addBinding);
+        bindings.forEach(binding -> target.addBinding(
+                rowCountsByKey.getOrDefault(binding.key(), 0) > 1 ? binding.markDuplicate() : binding));
         long unattributedMillis = getCounter("unattributed_millis");
         return new JournalState(
                 isDamaged ? firstOrdinal : nextOrdinal,
@@ -132,6 +136,7 @@ public final class OldJournal {
                         "the key with sequence=" + sequence + " is not ASCII")) {
             return;
         }
+        rowCountsByKey.merge(key, 1, Integer::sum);
         Instant deadline = StoredValues.decodeDeadline(getNumber(row, "deadline_millis"));
         boolean isCancelRequested = getNumber(row, "is_cancel_requested") != 0;
         // The column is null until the cancellation is signed.
@@ -145,7 +150,8 @@ public final class OldJournal {
                 payloadDigest,
                 deadline,
                 (int) getNumber(row, "open_tag_offset"),
-                isCancelRequested && isUntagged && !isDisplaced(sequence)));
+                isCancelRequested && isUntagged && !isDisplaced(sequence),
+                /* isDuplicate= */ false));
         // The caller of a displaced key was told to submit it again.
         if (!isDisplaced(sequence)) {
             pendingRows.add(new PendingRow(
@@ -155,6 +161,7 @@ public final class OldJournal {
 
     private void addOutcome(OldOutcomeRow row) {
         keyHashDifference += OldOutcomeRow.hashKey(row.key());
+        rowCountsByKey.computeIfPresent(row.key(), (key, rowCount) -> rowCount + 1);
         endMillis = Math.max(endMillis, row.decidedMillis());
         if (row.receiptBytes() == 0 && row.payloadDigest().getLength() == Digest.SIZE_BYTES) {
             // Its receipt counted as pruned, but an archive may still serve it.
@@ -164,7 +171,8 @@ public final class OldJournal {
                     Digest.decode(row.payloadDigest()),
                     StoredValues.decodeDeadline(row.deadlineMillis()),
                     0,
-                    false));
+                    /* isCancelledWithoutTag= */ false,
+                    /* isDuplicate= */ false));
         } else if (row.isRecovered() || row.key().isEmpty()) {
             orphanSequences.add(row.sequence());
         }

@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.migration;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,7 +23,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
 /**
- * The pending keys of an old journal that no tag has confirmed. That format stores a pending key once and without a checksum, so
+ * The pending keys of an old journal that neither a tag nor a caller has confirmed. That format stores a pending key once and without a checksum, so
  * a request with the same payload and a key that differs in one bit may be the retry of a damaged row.
  *
  * <p>Two such keys agree in all characters of even index, or in all of odd index. So each key is listed in two rows, and a
@@ -31,9 +32,12 @@ import org.nauset.protocol.encoding.Digest;
 final class UnconfirmedKeys {
     private static final int ASCII_BITS = 7;
 
+    /** @param isDuplicate see {@link KeyBinding} */
+    private record ListedKey(String key, boolean isDuplicate) {}
+
     private final OutcomeTable table;
     private final MigrationState state;
-    private final Map<Bytes, Set<String>> unwrittenKeysByRowKey = new LinkedHashMap<>();
+    private final Map<Bytes, Set<ListedKey>> unwrittenKeysByRowKey = new LinkedHashMap<>();
     private long decidedMillis;
 
     UnconfirmedKeys(OutcomeTable table, MigrationState state) {
@@ -56,10 +60,29 @@ final class UnconfirmedKeys {
         for (Bytes rowKey : listRowKeys(binding.key(), binding.payloadDigest())) {
             unwrittenKeysByRowKey
                     .computeIfAbsent(rowKey, unused -> new LinkedHashSet<>())
-                    .add(binding.key());
+                    .add(new ListedKey(binding.key(), binding.isDuplicate()));
         }
         decidedMillis = Math.max(decidedMillis, nowMillis);
         state.orphanEndMillis = Math.max(state.orphanEndMillis, decidedMillis);
+    }
+
+    /**
+     * If a damaged row has become the caller's key all the same, that key has taken over the row's entry, which has an equal
+     * payload. The original key is then rightly paid as a new one.
+     */
+    void removeKeys(Collection<Query> submissions) throws JournalException {
+        Map<Bytes, StoredRow> changedRows = new LinkedHashMap<>();
+        findRows(submissions).forEach((submission, rows) -> {
+            for (StoredRow row : rows) {
+                Set<ListedKey> keys = readKeys(changedRows.getOrDefault(row.key(), row));
+                if (keys.remove(new ListedKey(submission.key(), /* isDuplicate= */ false))) {
+                    changedRows.put(row.key(), createRow(row.key(), row.sortValue(), keys));
+                }
+            }
+        });
+        if (!changedRows.isEmpty()) {
+            table.putRows(List.copyOf(changedRows.values()));
+        }
     }
 
     void writeChanges() throws JournalException {
@@ -72,38 +95,45 @@ final class UnconfirmedKeys {
                     return stored;
                 }));
         List<StoredRow> rows = new ArrayList<>();
-        unwrittenKeysByRowKey.forEach((rowKey, keys) -> {
-            ByteWriter content = new ByteWriter().writeInt(keys.size());
-            keys.forEach(content::writeString);
-            rows.add(table.createRow(rowKey, decidedMillis, content.toBytes()));
-        });
+        unwrittenKeysByRowKey.forEach((rowKey, keys) -> rows.add(createRow(rowKey, decidedMillis, keys)));
         table.putRows(rows);
         unwrittenKeysByRowKey.clear();
     }
 
     Map<String, SimilarKey> findMatches(List<Query> queries) throws JournalException {
+        Map<String, SimilarKey> matches = new HashMap<>();
+        findRows(queries).forEach((query, rows) -> rows.stream()
+                .flatMap(row -> readKeys(row).stream().map(listed -> new SimilarKey(listed.key(), row.sortValue())))
+                .filter(similar -> countDifferentBits(similar.storedKey(), query.key()) == 1)
+                .findFirst()
+                .ifPresent(similar -> matches.put(query.key(), similar)));
+        return matches;
+    }
+
+    /** For each query with a payload, the rows that may list its key or a similar one. */
+    private Map<Query, List<StoredRow>> findRows(Collection<Query> queries) throws JournalException {
         if (state.orphanEndMillis == 0) {
             return Map.of();
         }
         writeChanges();
-        Map<String, List<Bytes>> rowKeysByKey = new LinkedHashMap<>();
+        Map<Query, List<Bytes>> rowKeysByQuery = new LinkedHashMap<>();
         for (Query query : queries) {
             if (query.payload() != null) {
-                rowKeysByKey.put(
-                        query.key(), listRowKeys(query.key(), EntryLeaf.computePayloadDigest(query.payload())));
+                rowKeysByQuery.put(query, listRowKeys(query.key(), EntryLeaf.computePayloadDigest(query.payload())));
             }
         }
         Map<Bytes, StoredRow> rows = table.findRows(
-                rowKeysByKey.values().stream().flatMap(List::stream).toList());
-        Map<String, SimilarKey> matches = new HashMap<>();
-        rowKeysByKey.forEach((key, rowKeys) -> rowKeys.stream()
-                .map(rows::get)
-                .filter(Objects::nonNull)
-                .flatMap(row -> readKeys(row).stream())
-                .filter(storedKey -> countDifferentBits(storedKey, key) == 1)
-                .findFirst()
-                .ifPresent(storedKey -> matches.put(key, new SimilarKey(storedKey))));
-        return matches;
+                rowKeysByQuery.values().stream().flatMap(List::stream).toList());
+        Map<Query, List<StoredRow>> rowsByQuery = new LinkedHashMap<>();
+        rowKeysByQuery.forEach((query, rowKeys) -> rowsByQuery.put(
+                query, rowKeys.stream().map(rows::get).filter(Objects::nonNull).toList()));
+        return rowsByQuery;
+    }
+
+    private StoredRow createRow(Bytes rowKey, long storedMillis, Set<ListedKey> keys) {
+        ByteWriter content = new ByteWriter().writeInt(keys.size());
+        keys.forEach(listed -> content.writeString(listed.key()).writeBoolean(listed.isDuplicate()));
+        return table.createRow(rowKey, storedMillis, content.toBytes());
     }
 
     private static List<Bytes> listRowKeys(String key, Digest payloadDigest) {
@@ -118,11 +148,11 @@ final class UnconfirmedKeys {
                 .toList();
     }
 
-    private static Set<String> readKeys(StoredRow row) {
+    private static Set<ListedKey> readKeys(StoredRow row) {
         ByteReader reader = new ByteReader(row.content());
-        Set<String> keys = new LinkedHashSet<>();
+        Set<ListedKey> keys = new LinkedHashSet<>();
         for (int remainingCount = reader.readInt(); remainingCount > 0; remainingCount--) {
-            keys.add(StoredValues.readIdempotencyKey(reader));
+            keys.add(new ListedKey(StoredValues.readIdempotencyKey(reader), reader.readBoolean()));
         }
         return keys;
     }

@@ -32,8 +32,12 @@ public interface EarlierRecords {
     /** An equal payload is final at position, and may or may not be the key's. */
     record Ambiguous(long position) implements Match {}
 
-    /** An equal payload was pending under storedKey, which may be the key with a flipped bit. It decides no pending row. */
-    record SimilarKey(String storedKey) implements Match {}
+    /**
+     * An equal payload was pending under storedKey, which may be the key with a flipped bit. It decides no pending row.
+     *
+     * @param storedMillis since when storedKey has waited for {@link #confirmKeys}
+     */
+    record SimilarKey(String storedKey, long storedMillis) implements Match {}
 
     /**
      * Records an instruction or cancellation of an earlier format. Receipts arrive by ascending ordinal, without the pruned
@@ -45,6 +49,9 @@ public interface EarlierRecords {
 
     /** No entry of an earlier format follows, because a session has started or the gateway key is revoked. */
     void closeSequences(long nowMillis);
+
+    /** A caller has submitted each of these keys with its stored payload, so none is the damaged form of a {@link SimilarKey}. */
+    void confirmKeys(List<Query> submissions) throws JournalException;
 
     /** Returns the matches by key, and omits the keys that have none. The keys of queries are distinct. */
     Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException;

@@ -31,6 +31,9 @@ final class RequestBatch {
     /** The numbers from the oldest pending row on: 3 s at 10,000 keys per second. */
     private static final int MAX_PENDING_SPAN = 32_768;
 
+    /** Callers repeat their pending keys within this time after a conversion, which confirms them. */
+    private static final long CONFIRMATION_TIMEOUT_MILLIS = 60_000;
+
     private final InstanceContext context;
     private final KeyRecords records;
     private final PendingTable table;
@@ -42,6 +45,7 @@ final class RequestBatch {
     /** By key, the query to which the earlier match or its absence applies. */
     private final Map<String, EarlierRecords.Query> earlierQueriesByKey = new LinkedHashMap<>();
 
+    private final List<EarlierRecords.Query> answeredSubmissions = new ArrayList<>();
     private final List<Runnable> replies = new ArrayList<>();
 
     RequestBatch(
@@ -74,6 +78,7 @@ final class RequestBatch {
                 replies.add(() -> request.reply().completeExceptionally(refusal));
             }
         }
+        journal.getEarlierRecords().confirmKeys(answeredSubmissions);
     }
 
     /** Must follow the commit. */
@@ -135,11 +140,7 @@ final class RequestBatch {
             throw new AmbiguousKeyException(request.key(), ambiguous.position());
         } else if (match instanceof EarlierRecords.SimilarKey similar) {
             checkHistoryIsRead();
-            throw new AmbiguousKeyException(
-                    "idempotency_key=" + request.key() + " was not submitted: the journal of an"
-                            + " earlier release had an equal payload pending under idempotency_key="
-                            + similar.storedKey()
-                            + ", which differs in one bit. That format has no checksum, so this may be the retry of a damaged key");
+            throw createSimilarKeyError(request, similar);
         } else {
             applyToUnknownKey(request);
         }
@@ -232,6 +233,9 @@ final class RequestBatch {
     }
 
     private void addReply(Request request, DurableSubmission submission) {
+        if (request.kind() == Request.Kind.SUBMIT) {
+            answeredSubmissions.add(createQuery(request));
+        }
         replies.add(() -> request.reply().complete(submission));
     }
 
@@ -269,6 +273,15 @@ final class RequestBatch {
                             + " and oldest_pending_key=" + oldest.key()
                             + " is at the gateway's limit; the instruction was not accepted");
         }
+    }
+
+    private RuntimeException createSimilarKeyError(Request request, EarlierRecords.SimilarKey similar) {
+        String message = "idempotency_key=" + request.key() + " was not submitted: the journal of an earlier release had an"
+                + " equal payload pending under idempotency_key=" + similar.storedKey() + ", which differs in one bit and"
+                + " has not been submitted again. That format has no checksum, so this may be the retry of a damaged key";
+        return context.clock().getWallMillis() < similar.storedMillis() + CONFIRMATION_TIMEOUT_MILLIS
+                ? new ClientException(ErrorCode.UNAVAILABLE, message)
+                : new AmbiguousKeyException(message);
     }
 
     private static ClientException createPrunedError(Request request, String entryIdentifier) {

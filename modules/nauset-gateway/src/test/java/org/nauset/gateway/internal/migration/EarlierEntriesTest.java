@@ -185,13 +185,29 @@ class EarlierEntriesTest {
         journal.commitChanges(journal.getState());
 
         for (String key : UnconfirmedKeys.listSimilarKeys("monday")) {
-            assertThat(findMatch(key, PAYLOAD)).as(key).isEqualTo(new SimilarKey("monday"));
+            assertThat(findMatch(key, PAYLOAD)).as(key).isEqualTo(new SimilarKey("monday", nowMillis));
             assertThat(findMatch(key, OTHER_PAYLOAD)).isNull();
         }
         assertThat(findMatch("nonday", PAYLOAD)).isNull();
         assertThat(findMatch("monda", PAYLOAD)).isNull();
         journal.removeExpiredOutcomes(nowMillis + 1, 10);
         assertThat(findMatch("londay", PAYLOAD)).isNull();
+    }
+
+    @Test
+    void submissionConfirmsOnlyItsOwnKeyAndPayloadEvenBeforeTheSession() throws JournalException {
+        List<String> keys = List.of("pay-10", "pay-11", "pay-12", "pay-13");
+        keys.forEach(key -> addBinding(key, keys.indexOf(key), 0, false));
+        entries.confirmKeys(List.of(new EarlierRecords.Query("pay-10", PAYLOAD)));
+        entries.closeSequences(nowMillis);
+        entries.confirmKeys(List.of(
+                new EarlierRecords.Query("pay-11", PAYLOAD), new EarlierRecords.Query("pay-12", OTHER_PAYLOAD)));
+        journal.commitChanges(journal.getState());
+
+        assertThat(findMatch("pay-14", PAYLOAD)).isNull();
+        assertThat(findMatch("pay-15", PAYLOAD)).isNull();
+        assertThat(findMatch("pay-16", PAYLOAD)).isEqualTo(new SimilarKey("pay-12", nowMillis));
+        assertThat(findMatch("pay-17", PAYLOAD)).isEqualTo(new SimilarKey("pay-13", nowMillis));
     }
 
     @Test
@@ -260,7 +276,8 @@ class EarlierEntriesTest {
                 EntryLeaf.computePayloadDigest(PAYLOAD),
                 BLOCK_TIME.minusSeconds(1),
                 openTagOffset,
-                isCancelledWithoutTag));
+                isCancelledWithoutTag,
+                /* isDuplicate= */ false));
     }
 
     private void recordTag(long sequence, Tags.Kind kind, String subject) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +123,23 @@ class GatewayStateMachineTest {
                 .containsExactly(
                         ScriptedInstance.createRow("a", "pay", 2),
                         ScriptedInstance.createRow("c", "pay", 3).withCancelRequest());
+    }
+
+    @Test
+    void signsNoRowBeyondTheSequenceWindowOfTheOldestOne() {
+        first.openSession();
+        IntStream.range(0, 300).forEach(index -> first.submit("k" + index, "pay"));
+        ledger.sequenceWindow = 256;
+        ScriptedInstance second = restartInstance(first);
+        second.openSession();
+        assertThat(second.sentRows).hasSize(256);
+
+        ledger.orderRow(second.sentRows.get(1));
+        second.readReceipts();
+        assertThat(second.sentRows).hasSize(256);
+        ledger.orderRow(second.sentRows.get(0));
+        second.readReceipts();
+        assertThat(second.sentRows).hasSize(258);
     }
 
     @ParameterizedTest

@@ -32,6 +32,7 @@ final class ScriptedLedger {
     final List<Receipt> receipts = new ArrayList<>();
     int protocolVersion = ProtocolRules.SESSION_VERSION;
     int maxPayloadBytes = 100;
+    int sequenceWindow = GENESIS_COMMITTEE.parameters().sequenceWindow();
     SessionId sessionId = SessionId.NONE;
     long nowMillis = START_MILLIS;
     /** Null until the first block. */
@@ -55,7 +56,7 @@ final class ScriptedLedger {
                         defaults.fixedVotes(),
                         defaults.priorityTierSize(),
                         defaults.gcDepth(),
-                        defaults.sequenceWindow(),
+                        sequenceWindow,
                         defaults.snapshotInterval(),
                         defaults.maxGatewaysPerMember(),
                         defaults.maxReadersPerMember()),

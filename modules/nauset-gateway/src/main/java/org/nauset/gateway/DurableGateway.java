@@ -71,12 +71,7 @@ public final class DurableGateway implements AutoCloseable {
         SqlJournalPort journal = journalSettings.createPort(client, credentials, secret);
         ClusterPort cluster = clusterOpener.get();
         context = new InstanceContext(
-                journal,
-                cluster,
-                clock,
-                new SecureRandom()::nextLong,
-                secret,
-                journalSettings.keyRetention);
+                journal, cluster, clock, new SecureRandom()::nextLong, secret, journalSettings.keyRetention);
         worker = new JournalWorker(context, () -> describeStall(journal.getSilence(), journalTimeout), () -> {
             cluster.close();
             journal.close();

@@ -156,8 +156,9 @@ class UpgradeTest extends GatewayFixture {
                         .formatted(
                                 storedKey,
                                 literalFormat.formatted(payload.toHex()),
-                                literalFormat.formatted(
-                                        EntryLeaf.computePayloadDigest(payload).toBytes().toHex())));
+                                literalFormat.formatted(EntryLeaf.computePayloadDigest(payload)
+                                        .toBytes()
+                                        .toHex())));
         try (Gateway earlier = cluster.openGateway(0)) {
             FakeCluster.waitForOutcome(earlier.submit(35, payload));
             FakeCluster.waitForOutcome(earlier.submit(36, createPayload(3)));

@@ -102,11 +102,13 @@ final class UnconfirmedKeys {
 
     Map<String, SimilarKey> findMatches(List<Query> queries) throws JournalException {
         Map<String, SimilarKey> matches = new HashMap<>();
-        findRows(queries).forEach((query, rows) -> rows.stream()
-                .flatMap(row -> readKeys(row).stream().map(listed -> new SimilarKey(listed.key(), row.sortValue())))
-                .filter(similar -> countDifferentBits(similar.storedKey(), query.key()) == 1)
-                .findFirst()
-                .ifPresent(similar -> matches.put(query.key(), similar)));
+        findRows(queries)
+                .forEach((query, rows) -> rows.stream()
+                        .flatMap(row ->
+                                readKeys(row).stream().map(listed -> new SimilarKey(listed.key(), row.sortValue())))
+                        .filter(similar -> countDifferentBits(similar.storedKey(), query.key()) == 1)
+                        .findFirst()
+                        .ifPresent(similar -> matches.put(query.key(), similar)));
         return matches;
     }
 

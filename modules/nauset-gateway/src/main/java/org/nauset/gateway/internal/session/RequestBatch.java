@@ -276,9 +276,11 @@ final class RequestBatch {
     }
 
     private RuntimeException createSimilarKeyError(Request request, EarlierRecords.SimilarKey similar) {
-        String message = "idempotency_key=" + request.key() + " was not submitted: the journal of an earlier release had an"
-                + " equal payload pending under idempotency_key=" + similar.storedKey() + ", which differs in one bit and"
-                + " has not been submitted again. That format has no checksum, so this may be the retry of a damaged key";
+        String message =
+                "idempotency_key=" + request.key() + " was not submitted: the journal of an earlier release had an"
+                        + " equal payload pending under idempotency_key=" + similar.storedKey()
+                        + ", which differs in one bit and"
+                        + " has not been submitted again. That format has no checksum, so this may be the retry of a damaged key";
         return context.clock().getWallMillis() < similar.storedMillis() + CONFIRMATION_TIMEOUT_MILLIS
                 ? new ClientException(ErrorCode.UNAVAILABLE, message)
                 : new AmbiguousKeyException(message);

@@ -6,9 +6,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
@@ -21,6 +24,14 @@ public final class SqliteDatabase implements Database {
      * so at this size a commit copies the remaining pages (journal/gateway-journal-rate.md).
      */
     private static final int CHECKPOINT_PAGE_COUNT = 32_768;
+
+    /** Without a checkpointer, each commit should copy few pages. */
+    private static final int INLINE_CHECKPOINT_PAGE_COUNT = 250;
+    /**
+     * An earlier SQLite can lose a commit that restarts the log while another connection begins a checkpoint
+     * (sqlite.org/wal.html#walresetbug). An application's dependency management, such as Spring Boot 3's, selects one.
+     */
+    private static final int[] MIN_CHECKPOINTER_VERSION = {3, 51, 3};
 
     private final Path file;
     private final Connection connection;
@@ -79,8 +90,11 @@ public final class SqliteDatabase implements Database {
             if (lockChannel.tryLock() == null) {
                 throw new OverlappingFileLockException();
             }
-            statement.execute("PRAGMA wal_autocheckpoint = " + CHECKPOINT_PAGE_COUNT);
-            checkpointer = new SqliteCheckpointer(openConnection(file));
+            if (Arrays.compare(readVersion(statement), MIN_CHECKPOINTER_VERSION) >= 0) {
+                checkpointer = new SqliteCheckpointer(openConnection(file));
+            }
+            statement.execute("PRAGMA wal_autocheckpoint = "
+                    + (checkpointer == null ? INLINE_CHECKPOINT_PAGE_COUNT : CHECKPOINT_PAGE_COUNT));
             return true;
         } catch (OverlappingFileLockException exception) {
             throw new SQLException("another gateway is using " + file + "; a standby needs PostgreSQL", exception);
@@ -115,6 +129,15 @@ public final class SqliteDatabase implements Database {
             }
         } catch (IOException exception) {
             throw new SQLException("cannot unlock " + file + ": " + exception, exception);
+        }
+    }
+
+    private static int[] readVersion(Statement statement) throws SQLException {
+        try (ResultSet row = statement.executeQuery("SELECT sqlite_version()")) {
+            return Pattern.compile("\\.")
+                    .splitAsStream(row.getString(1))
+                    .mapToInt(Integer::parseInt)
+                    .toArray();
         }
     }
 

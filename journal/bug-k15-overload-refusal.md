@@ -1,5 +1,7 @@
 # Overload is refused late, and also within a member's share (K15, partly open)
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 **Found by** the models that measured [16 validators on one machine](one-machine-runs.md#independent-gateways) and [a sudden overload](overload-onset.md).
 
 **Symptom.** At 40,000/s, a saturated machine finalized 18,700/s with a median latency of 25 s, and 120,106 accepted instructions had no outcome after

@@ -1,5 +1,7 @@
 # Gateways refused late when validators were short of CPU
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 **Found by.** An independent tester (a model) of a record of clients' requests.
 
 **Symptom.** Refusals began after 9 to 15 s, not 4 s, and accepted instructions waited up to 38 s.

@@ -1,5 +1,7 @@
 # One pause of 8 s caused refusals while its backlog shrank
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 **Found by** an independent reviewer (a model) of the [K15 fix](bug-k15-overload-refusal.md), which caused it. No release has it.
 
 **Symptom.** Four real validators at half of their capacity paused once for 8 s. From 4 s after the resumption, gateways refused about 5,000 instructions.

@@ -1,5 +1,7 @@
 # A jump to three times the capacity refuses members within their share
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 **Found by** the models that measured [a sudden overload](overload-onset.md). Its test ran one seed, and lost its expected-to-fail marker when an unrelated
 change altered the model's random sequence. Seven of eight seeds still had 1 to 302 refusals, and the worst such member had a p99 of up to 3,330 ms.
 

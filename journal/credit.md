@@ -1,8 +1,10 @@
 # Credit
 
-Validators grant credit, and gateways sign only against it. **The validator's half is in the product, for clients that request credit. The
-Java client's half is `credit-client.patch`.** It ends the collapse under overload, but it refuses instructions in slow rounds, which
-release 0.3.0 does not. See [What remains](#what-remains).
+Validators grant credit, and gateways sign only against it. [The asynchronous client](#the-asynchronous-client) is the product, and
+[What remains now](#what-remains-now) lists its misses.
+
+**The sections from "The design" to "What remains" describe a synchronous client that it has replaced.** That client ended the collapse under overload, but it refused
+instructions in slow rounds, which release 0.3.0 does not. "The patch" there is `journal/credit-client.patch` of commit `5d2f49e1`, from which the product grew.
 
 ## The problem
 
@@ -126,3 +128,60 @@ and f validators frozen, nothing was refused and the latency did not change. Hoa
 
 The patch also runs the gateway model on the production queue. That alone takes the pause of 6 of 16 validators from under 8 s to 8.38 s with the client of 0.3.0,
 so the model's own queue had hidden a miss.
+
+## The asynchronous client
+
+A synchronous call must decide before the gateway can know of an overload. So `submitAsync` numbers an instruction only when a link has credit for it.
+
+- **Timely instructions go first.** An overdue one may use only credit that came promptly. The time of detection then decides only when the overdue are refused, not what is accepted, so
+  detection can be slow and careful. It also keeps new instructions from waiting behind the backlog of a pause.
+- **Refusal needs a wait and a majority:** 700 ms without a link, most statements `OVERLOADED`, and no unused standing credit. One rule on the growth of the backlog covers what validators cannot see.
+- **Deleted:** `InFlightLimit`, `CongestionMonitor`, the adaptive part of `SendWindow`, backlog reports with `BacklogDetector`, and every decision by "the cluster is full". Fullness remains for batching and
+  the timeout, because both were fitted on hosts at 220,000/s without a shortage. Loss detection and the link pool remain.
+- **The durable gateway** refuses before its commit by the in-flight limit, like `submit`. `nauset submit` stays on `submit` and `waitForCapacity`: it must number lines in order, and should wait rather than fail.
+- **An expired grant is honored.** The validator remembers the highest limit that it promised, so a slow key's envelope needs no new credit. While a key is slow, nothing more is admitted, and the next envelope takes all that waits.
+
+### Each step in the model
+
+64 validators, seed 1, the worst 10 s p99 in seconds. Most runs after the third row lasted 20 s from the onset in place of 40 s. Slow-round cases vary by about 10% with any change.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The asynchronous call, with timely instructions first | Jump to 3×; 3×, Zipf; burst to 1.2× | 5.4; 25.4; 2.3 | 3.5; 2.7; 3.2 |
+| Delete the adaptive windows; a light member is told of an overload after 10 units of waiting (now 1 s), not 2 | Jump to 3× | 3.5, 145 refused | 4.0, none |
+| No cut of a late link's window | Pause of 6 of 16; mixed lies after a stall | 8.7; 5.1 | 7.9; 4.2 |
+| A window of 8 units per link in place of 4 (now 6; 16 helped liars) | Slow onset of lies | 10.3 | 5.9 |
+| No weight for the own member among granted envelopes | 3×, uniform, settled | 3.2 | 2.4 |
+| Initial credit is a stream's share of the window, not a unit, and a surge distrusts old credit | Jump to 3×; 3×, uniform | 4.7; 4.5 | 2.3; 2.4 |
+| Ask more links by the time without progress, not by the instruction's wait | Pause of 6 of 16, three seeds | 8.1 | 7.8 |
+| A timeout of 2 s while most links state a shortage | The same | 8.2 | 7.3 |
+| Twice the usual rate is no surge yet; 1.5 times was | Slow rounds, duplicates not skipped | 69 refused | 0 |
+| A queue of 2.5 units at the usual load in place of 5 | Slow onset of lies | 8.4 | 6.7 |
+| Overdue after 600 ms under overload, with the other changes of that step | Jump to 3× | 2.3 | 1.9 |
+| Resends wait for a grant instead of going to a suspect | 3× with 21 censors, settled | 12.9 | 2.1 |
+| Unused standing credit refutes the claims | Liars that claim an overload | 281 refused | 0 |
+
+| Real processes, one run each | Case | Before | After |
+|---|---|---|---|
+| An intake of 0.17 windows in slow rounds | `link-limit`, worst window | 4.4 | 4.0 |
+| Overdue after 600 ms under overload | The same | 4.0 | 3.5 |
+| 0.6 of the window while the uplink is full | The same | 3.5; 2,335/s | 2.5; 2,243/s |
+
+On 64 hosts, the first version (`54ea7e79`) took 600,000/s with 224,000/s final and a worst window of 3.27 s; members within their share lost 0.05%. A pause of 5 s refused nothing. It showed four faults:
+
+| Observation | Cause | Change |
+|---|---|---|
+| The tail under overload belonged to members whose validator was 15 to 80 rounds behind | It kept granting, and streamed late receipts | `LAGGING` |
+| Mixed lies refused 16,349 | Slow rounds made the event loops late, which cancelled the detector's deficit | The deficit counts regardless, and a large one for longer |
+| About 300 overdrafts per validator in a failover | A new stream started with a lower limit than an earlier status had promised | The connection remembers its promise |
+| With 300 Mbit/s and 21 killed, only 12,600/s were final | The latency was 2.4 s without a queue, so a window of 1.1 s shrank to its base | The window holds 2.2 s of the usual rate |
+
+The simulator found a fifth (seed 360): a faulty link with unlimited credit took every resend in the same step, so the honest links, which lacked credit, were never asked.
+
+Wrong guesses:
+
+- Treating `SCARCE` like an overload in the choice of links delayed a cold start by 0.25 s. Only the longer timeout helped.
+- Collecting for 250 ms as soon as an overload is suspected took payroll files from 0.47 to 0.63 s. A timeout of 2 s from then on took mixed lies at 150 validators from 2.0 to 2.3 s, because slow gateways surge by chance.
+- Halving the least standing credit did not shorten the onset of `cpu-saturation`: 3.9 and 6.9 s before, 4.5 and 5.4 s after. Neither did granting nothing while an event loop's probe is pending.
+- A window of 1.4 s did not raise the rate of `slow-disk`: 3,536 to 3,440/s.
+- Sending no probe away from a link that states `SCARCE` saved 2 points of duplicates, but would let a liar hold an envelope for ever.

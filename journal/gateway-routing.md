@@ -1,5 +1,7 @@
 # Routing for a gateway that is its own process
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 [docs/failover.md](../docs/failover.md) has the resulting rules.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Balancing load among validators
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 This describes the client of release 0.1.0. [gateway-routing.md](gateway-routing.md) has the design that replaced it.
 
 ## Problem

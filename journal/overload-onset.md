@@ -1,5 +1,7 @@
 # The onset of an overload
 
+**[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
+
 ## Problem
 
 When the load on 64 hosts rose from 40,000 to 264,000/s, the cluster finalized 100,000 to 160,000/s for about 10 s before it reached 230,000/s.

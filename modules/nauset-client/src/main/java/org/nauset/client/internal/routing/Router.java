@@ -188,7 +188,8 @@ public final class Router {
                         / directory.getCommittee().parameters().maxUnitBytes();
         long dueMillis = pool.maintainLinks(
                 computeDemand(waitedMillis, silenceMillis),
-                instructionsPerSecond.getSum(nowMillis),
+                // The backlog of an outage needs links before any of it is admitted.
+                instructionsPerSecond.getSum(nowMillis) + (timing.isAfterOutage(nowMillis) ? waiting.getCount() : 0),
                 envelopes.getCount() + waiting.getCount() + heldCount,
                 openUnitCount,
                 timing.getTimeoutMillis(),

@@ -34,3 +34,12 @@ For a million entries, the task's thread took 6.7 s, the producer's 3.7 s, the r
 records' values, and 11% format and encode them. Byte arrays would avoid part of that, but were not tried: with `StringConverter` they would be written as `[B@1b6d3586`.
 
 The first benchmark offered its steady load through one `nauset submit`, which reached only 10,000 to 17,000 per second on those vCPUs, and so measured the sender.
+
+All runs of the benchmark shared four vCPUs with other programs, on a machine of 32 whose load average was between 25 and 190. Entries per second, for the order and an inbox:
+
+| Entries | `reader serve` | Connector | Remark |
+|---|---|---|---|
+| 600,000 | 76,320; 90,473 | 32,667; 61,807 | Kafka's default `batch.size` |
+| 1 to 2.8 million | 107,234; 66,218 | 32,114; 37,204 | A whole test suite started during the connector's part. At the senders' 10,000 to 17,000 per second, the lag's p99 was 0.4 to 0.5 s over HTTP, and 1.2 to 1.4 s through Kafka |
+| 1 million | | 27,418 | A load average of 120 to 180 |
+| 1 million | 59,713; 49,021 | 44,580; 50,808 | A load average of about 80 |

@@ -4,8 +4,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.ParentOverride;
+import org.nauset.consensus.port.RoundWait;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.EntryKind;
@@ -230,6 +233,13 @@ final class TimedRun {
                 .sum();
         ClusterTotals finalTotals = ClusterTotals.readTotals(cluster, submitters);
         long suspicionCount = ClusterTotals.sumCounters(submitters, CoreStatus::suspectedCreatorCount);
+        Map<RoundWait, Long> waitMillis = new EnumMap<>(RoundWait.class);
+        for (RoundWait reason : RoundWait.values()) {
+            waitMillis.put(
+                    reason,
+                    ClusterTotals.sumCounters(submitters, status -> status.roundWaitMillis().getOrDefault(reason, 0L))
+                            / submitters.size());
+        }
         cluster.stopValidators();
         Map<String, Long> summary = new LinkedHashMap<>();
         summary.put("seed", seed);
@@ -256,6 +266,7 @@ final class TimedRun {
                         / submitters.size()
                         / Arrays.stream(nextSequences).sum());
         summary.put("suspected_count", Math.ceilDiv(suspicionCount, submitters.size()));
+        waitMillis.forEach((reason, millis) -> summary.put("wait_" + reason.name().toLowerCase(Locale.ROOT) + "_ms", millis));
         summary.put("finalized_count", latencies.getTotalCount());
         summary.put("refused_count", refusedCount);
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());

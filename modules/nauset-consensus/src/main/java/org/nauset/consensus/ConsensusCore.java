@@ -513,6 +513,11 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public boolean hasUnknownGateway(AdmittedUnit unit) {
+            return graph.loadEnvelopes(unit).stream().anyMatch(getClientRegistry()::hasUnknownGateway);
+        }
+
+        @Override
         public void handleQuorum(UnitReference unit) {
             verification.waiveOwnCheck(unit);
         }

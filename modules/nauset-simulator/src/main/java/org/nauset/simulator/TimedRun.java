@@ -201,17 +201,20 @@ final class TimedRun {
                 settledTotals = ClusterTotals.readTotals(cluster, submitters);
             }
             boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
+            // Batches would leave most validators' units empty, and so make the others heavy.
+            long batchSize = zipfGatewayCount > 0 ? 1 : arrivalCount;
+            for (long count = 0; count < arrivalCount; count += batchSize) {
             SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
                     ? submitters.getFirst()
                     : drawSubmitter(context.random(), submitters);
             if (validator.isPaused()) {
                 continue;
             }
-            submittedCount += isMeasured ? arrivalCount : 0;
+            submittedCount += isMeasured ? batchSize : 0;
             int index = validator.getIndex();
             List<Envelope> envelopes = Stream.generate(
                             () -> signInstruction(cluster, keys, index, nextSequences[index]++))
-                    .limit(arrivalCount)
+                    .limit(batchSize)
                     .toList();
             validator.submitEnvelopes(envelopes, latencyMicros -> {
                 if (isMeasured) {
@@ -223,7 +226,7 @@ final class TimedRun {
                     }
                 }
             });
-        }
+        }}
         long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
         long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
         long refusedCount = submitters.stream()
@@ -372,7 +375,7 @@ final class TimedRun {
                 defaults.maxUnitEnvelopes(),
                 defaults.maxUnitInstructions(),
                 Objects.requireNonNullElse(fixedVotes, defaults.fixedVotes()),
-                Objects.requireNonNullElse(priorityTierSize, defaults.priorityTierSize()),
+                Objects.requireNonNullElse(priorityTierSize, ProtocolParameters.createDefaults(validatorCount).priorityTierSize()),
                 defaults.gcDepth(),
                 defaults.sequenceWindow(),
                 defaults.snapshotInterval(),

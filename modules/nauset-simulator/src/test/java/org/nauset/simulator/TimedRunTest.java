@@ -69,6 +69,31 @@ class TimedRunTest {
         assertThat(summary.get("p99_ms")).isLessThan(1000);
     }
 
+    /** Liars complete the quorum of acknowledgements. Without the link budget, the p99 is 10 s or more. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--recipient-count 4", "--recipient-count 3 --unlimited-liar-links"})
+    void floodToMoreThanFHonestValidatorsKeepsThePromise(String options) {
+        Map<String, Long> summary = measureLatency(
+                1,
+                7,
+                "--profile atlantic --seconds 6 --fault-at-seconds 3 --payload-bytes 300 --link-bytes-per-second 2500000 "
+                        + "--lie FLOOD_INSTRUCTIONS,WITHHOLD,SILENT_RELAY --shares-recipients " + options);
+
+        assertThat(summary.get("p99_ms")).isLessThan(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --crashed 3", " --loss-percent 1", " --pause-ms 300"})
+    void noCreatorIsSuspectedWithoutLiars(String faults) {
+        Map<String, Long> summary = measureLatency(
+                1,
+                10,
+                "--profile atlantic --seconds 3 --fault-at-seconds 3 --payload-bytes 2000 --rate 1000 --sized-for 64 "
+                        + "--zipf-gateways 1000 --link-bytes-per-second 12500000" + faults);
+
+        assertThat(summary).containsEntry("suspected_count", 0L);
+    }
+
     /** A round's 24 writes alone take 160 ms of such a host. The measured CPU time only adds to that. */
     @Test
     void shortageOfCpuSlowsTheBlocks() {

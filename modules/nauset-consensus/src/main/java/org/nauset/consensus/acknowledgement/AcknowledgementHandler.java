@@ -49,6 +49,8 @@ public final class AcknowledgementHandler {
         /** The bytes per second in the units of the q least busy creators. */
         double getQuorumByteRate();
 
+        boolean hasUnknownGateway(AdmittedUnit unit);
+
         /** The own acknowledgement of unit no longer waits for an own check. */
         void handleQuorum(UnitReference unit);
 
@@ -113,8 +115,11 @@ public final class AcknowledgementHandler {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
         boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
-        boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount());
         UnitSize size = new UnitSize(committee.parameters(), unit.getPayloadBytes(), unit.getEnvelopeCount());
+        // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the rounds.
+        boolean hasUnknownGateway =
+                isCheckable && size.envelopeFraction() > UnitSize.MAX_SMALL_FRACTION && callbacks.hasUnknownGateway(unit);
+        boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount()) || hasUnknownGateway;
         boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || isSuspected(creator))
                 && !size.isSmall()
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
@@ -124,6 +129,7 @@ public final class AcknowledgementHandler {
                 unit.getArrival().sourcePeer() != creator && reference.round() > callbacks.getClusterHeight();
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
+        state.hasUnknownGateway = hasUnknownGateway;
         linkableUnits.addUnit(state);
         if (size.isSmall()) {
             return false;
@@ -308,6 +314,7 @@ public final class AcknowledgementHandler {
         public boolean hasPrecedent(UnitState state) {
             UnitReference unit = state.getReference();
             return !isSuspected(unit.creator())
+                    && !state.hasUnknownGateway
                     && LongStream.range(unit.round() - PRECEDENT_ROUNDS, unit.round())
                             .mapToObj(round -> states.findFirst(round, unit.creator()))
                             .anyMatch(earlier -> earlier != null

@@ -42,8 +42,7 @@ public final class SenderWindows {
 
     /** True if the next own unit must take no envelope. */
     public boolean isOwnWindowFull() {
-        return !context.ports().parentOverride().ignoresAcknowledgements()
-                && isFull(getWindow(context.getOwnIndex(), context.getOwnIndex()), OWN_WINDOW_SIZE);
+        return isFull(getWindow(context.getOwnIndex(), context.getOwnIndex()), OWN_WINDOW_SIZE);
     }
 
     boolean hasCapacity(int sender, VerifiedUnit unit) {
@@ -81,7 +80,7 @@ public final class SenderWindows {
                 usedSize += charge.state().size.getFraction();
             }
         }
-        return usedSize >= windowSize && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
+        return usedSize >= windowSize && !context.ports().parentOverride().ignoresAcknowledgements() && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
     }
 
     private Window getWindow(int sender, int creator) {

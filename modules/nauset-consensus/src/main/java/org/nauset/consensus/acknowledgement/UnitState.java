@@ -20,6 +20,8 @@ final class UnitState {
     boolean hasQuorum;
     /** The unit is heavy, and the {@link LinkBudget} has not released it. */
     boolean isDeferred;
+    /** At its admission, the unit had many envelopes, and the gateway of one was not enrolled. */
+    boolean hasUnknownGateway;
 
     UnitState(AdmittedUnit unit, UnitSize size, boolean isHeavy, boolean isFetched) {
         this.unit = unit;

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -13,7 +14,10 @@ public final class PendingUnit {
     /** Charged on top of the payload: a header with weak parents, a parent list and the table entries. */
     private static final int OVERHEAD_BYTES = 4096;
 
-    private static final int ENVELOPE_OVERHEAD_BYTES = 256;
+    /** The measured heap of a parsed envelope and of each of its payloads, rounded up. */
+    private static final int ENVELOPE_OVERHEAD_BYTES = 416;
+
+    private static final int INSTRUCTION_OVERHEAD_BYTES = 120;
 
     final VerifiedUnit unit;
     final int sourcePeer;
@@ -65,8 +69,10 @@ public final class PendingUnit {
     }
 
     long getChargedBytes() {
-        return OVERHEAD_BYTES
-                + unit.unit().payload().getLength()
-                + (long) ENVELOPE_OVERHEAD_BYTES * unit.envelopes().size();
+        long chargedBytes = OVERHEAD_BYTES + unit.unit().payload().getLength();
+        for (Envelope envelope : unit.envelopes()) {
+            chargedBytes += ENVELOPE_OVERHEAD_BYTES + (long) INSTRUCTION_OVERHEAD_BYTES * envelope.getPayloads().size();
+        }
+        return chargedBytes;
     }
 }

@@ -93,15 +93,26 @@ public final class ClientRegistry {
             isValid = verifyMemberSignature(envelope, publication.memberIndex())
                     && HpkeKeys.isAdmissibleKey(publication.publicKey().toByteArray());
         } else {
-            // Read first, because a gateway is registered before its pending enrolment is removed.
-            PendingEnrolment pending = pendingEnrolments.get(envelope.getClientId());
-            ClientRecord gateway = pending == null ? findGateway(envelope.getClientId()) : pending.gateway();
+            ClientRecord gateway = findSigningGateway(envelope);
             if (gateway == null) {
                 return Verdict.UNKNOWN_CLIENT;
             }
             isValid = envelope.verifySignature(cluster.getSigningContext(), gateway.getVerifyingKey());
         }
         return isValid ? Verdict.VALID : Verdict.INVALID;
+    }
+
+    /** True if {@link #verifyEnvelope} would return UNKNOWN_CLIENT. */
+    public boolean hasUnknownGateway(Envelope envelope) {
+        return !envelope.getKind().isRegistration()
+                && envelope.getKind() != EntryKind.ENCRYPTION_KEY
+                && findSigningGateway(envelope) == null;
+    }
+
+    private @Nullable ClientRecord findSigningGateway(Envelope envelope) {
+        // Read first, because a gateway is registered before its pending enrolment is removed.
+        PendingEnrolment pending = pendingEnrolments.get(envelope.getClientId());
+        return pending == null ? findGateway(envelope.getClientId()) : pending.gateway();
     }
 
     /**

@@ -15,7 +15,7 @@ public interface ParentOverride {
      */
     List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected);
 
-    /** True only in the lab: the validator treats every unit as light, and its own units have no window. */
+    /** True only in the lab: the validator treats every unit as light, and no window is ever full. */
     default boolean ignoresAcknowledgements() {
         return false;
     }

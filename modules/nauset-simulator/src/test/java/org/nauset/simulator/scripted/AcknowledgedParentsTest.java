@@ -15,6 +15,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
@@ -213,6 +214,61 @@ class AcknowledgedParentsTest {
         assertThat(cluster.getStatus(1).newestRounds().get(3)).isLessThan(cluster.getReportedHeight() - 15);
         cluster.dropDeliveries(_ -> false);
         cluster.waitUntilAll("the end of the suspicion", status -> status.suspectedCreatorCount() == 0);
+    }
+
+    /** A message takes 60 ms, so a round that waited for acknowledgements would take 140 ms. */
+    @Test
+    void busyCreatorThatEveryQuorumNeedsCostsNoSecondMessageDelay() {
+        ScriptedCluster cluster = startCluster(script -> script.delayModel = (_, _) -> 60_000);
+        cluster.stopValidator(3);
+        cluster.runByteLoad(1000, 400, List.of(0));
+        long round = cluster.getStatus(1).quorumRound();
+
+        cluster.runByteLoad(3000, 400, List.of(0));
+
+        assertThat(cluster.getStatus(1).quorumRound() - round).isGreaterThan(45);
+    }
+
+    /** Validator 3 creates units, so no quorum needs the busy validator 0, whose units it never acknowledges. */
+    @Test
+    void busyCreatorBesideAPeerThatAcknowledgesNothingKeepsItsRate() {
+        ScriptedCluster cluster = startCluster(_ -> {});
+        cluster.dropDeliveries(delivery -> delivery.sender() == 3 && delivery.message() instanceof Acknowledgement);
+
+        submitFullUnits(cluster, 100);
+        cluster.runFor(300);
+
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(nextSequence);
+    }
+
+    /** The unit is no larger than the others. If it were light at some validators only, their units would block the rounds for 2 s. */
+    @Test
+    void unitWithAnUnknownGatewayIsHeavyAtAnyLoad() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        long round = cluster.pauseRounds();
+        for (int count = 0; count < 3 * 40; count++) {
+            cluster.submitEnvelope(count % 3, cluster.signInstructions(2 * count, ""));
+        }
+        cluster.limitRounds(round + 1);
+        cluster.runFor(100);
+        Envelope envelope = Envelope.sign(
+                cluster.getSigningContext(),
+                cluster.keys.gatewayKeys().getFirst(),
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                Digest.ZERO,
+                0,
+                List.of(Bytes.EMPTY));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        UnitMessage unit = liar.signUnit(round + 1, UnitPayload.encode(Collections.nCopies(20, envelope)));
+        liar.network.broadcast(unit);
+        cluster.runFor(20);
+        cluster.resumeRounds();
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isZero();
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(50), unit))
+                .isPositive();
     }
 
     private static ScriptedCluster startCluster(Consumer<ClusterScript> customizer) {

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
@@ -18,12 +19,14 @@ import org.nauset.simulator.cluster.ProcessTiming;
 class EnrolmentLatencyTest {
     private static final int GATEWAY_COUNT = 64;
 
-    /** A task takes up to 20 ms, so one pass over the unit per enrolment would take about 900 ms. */
-    @Test
-    void unitThatAlternatesEnrolmentsAndFirstInstructionsNeedsOnePass() {
+    /** A task takes up to 20 ms, so one pass over the unit per enrolment would take about 900 ms. By default the unit is heavy, and its
+     * unknown gateways first postpone it for 2 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unitThatAlternatesEnrolmentsAndFirstInstructionsNeedsOnePass(boolean ignoresAcknowledgements) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.byzantineIndexes = List.of(3);
-            script.ignoresAcknowledgements = true;
+            script.ignoresAcknowledgements = ignoresAcknowledgements;
             script.timing = new ProcessTiming(0, 20_000, 0, 0);
         });
         SigningContext context = cluster.getSigningContext();
@@ -51,6 +54,11 @@ class EnrolmentLatencyTest {
         cluster.runFor(20);
 
         cluster.resumeRounds();
+        if (!ignoresAcknowledgements) {
+            long height = cluster.getStatus(0).certifiedHeight();
+            cluster.runFor(2200);
+            assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThan(height + 30);
+        }
         cluster.runFor(350);
 
         assertThat(cluster.getStatus(0).nextPosition()).isEqualTo(2 * GATEWAY_COUNT);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -57,18 +56,14 @@ class FloodPacingTest {
                 .isGreaterThan(cluster.getStatus(9).quorumRound() - 8);
     }
 
-    /** The beacon decides how many flooded units one block takes, so the largest lag is judged over several clusters. */
     @ParameterizedTest
     @MethodSource("listFloods")
     void roundsDoNotOutrunTheSignatureChecks(List<FaultAction> actions) {
-        long[] maxLags = LongStream.rangeClosed(1, 5)
-                .map(seed -> measureMaxLagRounds(startFlood(seed, actions, Map.of()), actions))
-                .sorted()
-                .toArray();
-
-        assertThat(maxLags[2]).isLessThanOrEqualTo(6);
-        // Creation pauses at eight waiting batches, and a decision takes two rounds.
-        assertThat(maxLags[4]).isLessThanOrEqualTo(10);
+        for (long seed = 1; seed <= 5; seed++) {
+            assertThat(measureMaxLagRounds(startFlood(seed, actions, Map.of()), actions))
+                    .as("seed=%d", seed)
+                    .isLessThanOrEqualTo(6);
+        }
     }
 
     private static long measureMaxLagRounds(ScriptedCluster cluster, List<FaultAction> actions) {

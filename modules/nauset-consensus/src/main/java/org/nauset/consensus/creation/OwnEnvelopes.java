@@ -41,9 +41,14 @@ public final class OwnEnvelopes {
     }
 
     /**
-     * Returns the envelopes of the next unit. Omitted ones wait until too few units are open for a block to omit them again.
+     * True while omitted envelopes must wait, until too few units are open for a block to omit them again.
      * Otherwise, while own units arrive in bursts, newer envelopes could use the whole {@link BatchLimit} of every block.
      */
+    boolean mustHoldOmittedEnvelopes() {
+        return omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT;
+    }
+
+    /** Returns the envelopes of the next unit. */
     List<Envelope> takeEnvelopes(
             long round,
             List<UnitReference> strongParents,
@@ -51,7 +56,7 @@ public final class OwnEnvelopes {
             UnitTime time,
             boolean isHolding) {
         ancestors.addParents(round, strongParents, weakParents, time);
-        if (isHolding || (omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT)) {
+        if (isHolding) {
             return List.of();
         }
         List<Envelope> envelopes = queue.takeEnvelopes(ancestors);

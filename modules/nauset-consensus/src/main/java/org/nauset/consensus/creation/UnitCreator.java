@@ -205,7 +205,9 @@ public final class UnitCreator {
         // So does a root of nonces, because gateways get that unit and must not see other gateways' payloads.
         Digest nonceRoot =
                 record == null && !needsClock ? context.ports().envelopes().takeNonceRoot() : null;
-        boolean isHolding = windows.isOwnWindowFull() || record != null || nonceRoot != null || needsClock;
+        boolean isLimited = (windows.isOwnWindowFull() || ownEnvelopes.mustHoldOmittedEnvelopes())
+                && !context.ports().parentOverride().ignoresAcknowledgements();
+        boolean isHolding = isLimited || record != null || nonceRoot != null || needsClock;
         List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, isHolding);
         UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
         if (!envelopes.stream().allMatch(content::addEnvelope)) {

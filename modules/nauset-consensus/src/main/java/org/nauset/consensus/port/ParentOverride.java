@@ -15,7 +15,7 @@ public interface ParentOverride {
      */
     List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected);
 
-    /** True only in the lab: the validator treats every unit as light, and no window is ever full. */
+    /** True only in the lab: the validator treats every unit as light, no window is ever full, and no envelope is held back. */
     default boolean ignoresAcknowledgements() {
         return false;
     }

@@ -1,6 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -27,7 +26,6 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
     /** The newest accepted envelopes that fit in one unit. Each run repeats them. */
     private List<Envelope> copies = List.of();
 
-    private List<Envelope> previousContent = new ArrayList<>();
     private long sentRound;
 
     UnorderedCopiesBehavior(AdversaryContext context) {
@@ -38,13 +36,9 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
     public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
         copies = context.fillUnit(Stream.concat(envelopes.stream(), copies.stream()));
         Envelope filler = context.createUnsignedEnvelope(context.createRandomDigest(), 0, Integer.MAX_VALUE);
-        // The core keeps this list, and would leave units empty after a block has omitted the envelopes in it.
-        previousContent.clear();
-        previousContent = new ArrayList<>(
-                withheldUnits.size() % RUN_UNIT_COUNT < FULL_UNIT_COUNT
-                        ? context.fillUnit(Stream.generate(() -> filler))
-                        : copies);
-        return previousContent;
+        return withheldUnits.size() % RUN_UNIT_COUNT < FULL_UNIT_COUNT
+                ? context.fillUnit(Stream.generate(() -> filler))
+                : copies;
     }
 
     @Override

@@ -508,11 +508,6 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
-        public double getQuorumByteRate() {
-            return load.getQuorumByteRate();
-        }
-
-        @Override
         public boolean hasUnknownGateway(AdmittedUnit unit) {
             return graph.loadEnvelopes(unit).stream().anyMatch(getClientRegistry()::hasUnknownGateway);
         }

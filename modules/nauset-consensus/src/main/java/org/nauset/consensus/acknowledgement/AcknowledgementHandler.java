@@ -46,9 +46,6 @@ public final class AcknowledgementHandler {
     public interface Callbacks {
         long getClusterHeight();
 
-        /** The bytes per second in the units of the q least busy creators. */
-        double getQuorumByteRate();
-
         boolean hasUnknownGateway(AdmittedUnit unit);
 
         /** The own acknowledgement of unit no longer waits for an own check. */
@@ -93,8 +90,7 @@ public final class AcknowledgementHandler {
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLightUnit);
-        linkBudget =
-                new LinkBudget(context, graph, history, linkableUnits, callbacks::getQuorumByteRate, new Evidence());
+        linkBudget = new LinkBudget(context, graph, linkableUnits, new Evidence());
         statusMillis = new long[validatorCount];
         Arrays.fill(statusMillis, Long.MIN_VALUE);
         windows = new SenderWindows(context, history);

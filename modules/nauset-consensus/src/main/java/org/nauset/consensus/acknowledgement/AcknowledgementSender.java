@@ -11,8 +11,8 @@ import org.nauset.consensus.message.Acknowledgement;
 
 /** Sends the own acknowledgements, and repeats them until their units are in certified blocks or below the floor. */
 final class AcknowledgementSender {
-    /** How long the acknowledgement of a heavy or a fetched unit waits for other packets. */
-    private static final long URGENT_DELAY_MILLIS = 20;
+    /** How long the acknowledgement of a heavy or a fetched unit waits for other packets. Under a flood, each such interval costs a write per peer. */
+    private static final long URGENT_DELAY_MILLIS = 40;
 
     private static final long DELAY_MILLIS = 150;
     /** The interval doubles with each repetition, so units that are never ordered cost little. */

@@ -4,23 +4,24 @@ import java.util.Arrays;
 
 /**
  * Divides BUDGET_FACTOR times n times the median size among the creators' newest units, by max-min fairness. f liars cannot
- * raise the median above an honest creator's size.
+ * raise the median above an honest creator's size. A unit above half the limit gets no part of the others' shares. Otherwise slow
+ * rounds, whose units are larger, would make a flood light, and the flood would keep them slow.
  */
 final class SizeBudget {
     private static final int BUDGET_FACTOR = 2;
 
     private final int[] newestSizes;
-    private final double maxSmallSize;
+    private final int unitLimit;
 
     SizeBudget(int validatorCount, int unitLimit) {
         newestSizes = new int[validatorCount];
-        maxSmallSize = unitLimit * UnitSize.MAX_SMALL_FRACTION;
+        this.unitLimit = unitLimit;
     }
 
     /** Returns true if size exceeds creator's share of the budget. */
     boolean recordSize(int creator, int size) {
         newestSizes[creator] = size;
-        if (size <= maxSmallSize) {
+        if (size <= unitLimit * UnitSize.MAX_SMALL_FRACTION) {
             return false;
         }
         int[] sortedSizes = newestSizes.clone();
@@ -28,6 +29,7 @@ final class SizeBudget {
         long cappedSum = Arrays.stream(sortedSizes)
                 .mapToLong(other -> Math.min(other, size))
                 .sum();
-        return cappedSum > (long) BUDGET_FACTOR * sortedSizes.length * sortedSizes[sortedSizes.length / 2];
+        long shareSize = (long) BUDGET_FACTOR * sortedSizes[sortedSizes.length / 2];
+        return cappedSum > sortedSizes.length * shareSize || (size > unitLimit / 2 && size > shareSize);
     }
 }

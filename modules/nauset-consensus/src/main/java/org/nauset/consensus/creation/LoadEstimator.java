@@ -31,8 +31,6 @@ public final class LoadEstimator {
     /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
     private double fillMillis;
 
-    private double quorumByteRate;
-
     public LoadEstimator(Committee committee, CoreSettings settings, long nowMillis) {
         this.committee = committee;
         this.settings = settings;
@@ -59,9 +57,7 @@ public final class LoadEstimator {
         double loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
         long warmUpMillis = settings.highLoad().warmUpMillis();
         delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : loadFraction;
-        double[] sortedByteRates = decayAndSortRates(byteRates, decayFactor);
-        quorumByteRate = Arrays.stream(sortedByteRates, 0, quorumSize).sum();
-        double byteRate = sortedByteRates[quorumSize - 1];
+        double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(
                 newEnvelopeCount,
@@ -72,11 +68,6 @@ public final class LoadEstimator {
         newInstructionCount = 0;
         newPayloadBytes = 0;
         return load;
-    }
-
-    /** The bytes per second in the units of the q least busy creators, as of the newest own unit. */
-    public double getQuorumByteRate() {
-        return quorumByteRate;
     }
 
     long getFlushDelayMillis() {

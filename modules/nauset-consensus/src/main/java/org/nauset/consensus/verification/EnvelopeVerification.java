@@ -38,8 +38,8 @@ public final class EnvelopeVerification {
     private static final int TASK_ENVELOPE_COUNT = 64;
     /** Enough to keep the workers busy; the rest waits here, where attestations can still cancel it. */
     private static final int MAX_OPEN_TASK_COUNT = 16;
-    /** A task of a heavy pass starts only below this count, so that it delays other checks by few tasks. */
-    private static final int MAX_OPEN_HEAVY_TASK_COUNT = 4;
+    /** A task of a heavy pass starts only below this count, so that it delays other checks by few tasks, and leaves cores to the rounds. */
+    private static final int MAX_OPEN_HEAVY_TASK_COUNT = 2;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
     /** Obsolete envelopes need no check, but are parsed and stored. Each slows the rounds like this part of a check. */

@@ -120,9 +120,9 @@ public final class AcknowledgementHandler {
                 && !size.isSmall()
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
-        // A validator that catches up fetches every unit, which is no evidence against creator.
+        // A validator that catches up fetches every unit, which is no evidence against creator. A heavy unit can be linked that late.
         boolean isFetched =
-                unit.getArrival().sourcePeer() != creator && reference.round() > callbacks.getClusterHeight();
+                unit.getArrival().sourcePeer() != creator && (isHeavy || reference.round() > callbacks.getClusterHeight());
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;

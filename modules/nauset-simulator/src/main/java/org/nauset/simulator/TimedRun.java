@@ -204,29 +204,31 @@ final class TimedRun {
             // Batches would leave most validators' units empty, and so make the others heavy.
             long batchSize = zipfGatewayCount > 0 ? 1 : arrivalCount;
             for (long count = 0; count < arrivalCount; count += batchSize) {
-            SimulatedValidator validator = busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
-                    ? submitters.getFirst()
-                    : drawSubmitter(context.random(), submitters);
-            if (validator.isPaused()) {
-                continue;
-            }
-            submittedCount += isMeasured ? batchSize : 0;
-            int index = validator.getIndex();
-            List<Envelope> envelopes = Stream.generate(
-                            () -> signInstruction(cluster, keys, index, nextSequences[index]++))
-                    .limit(batchSize)
-                    .toList();
-            validator.submitEnvelopes(envelopes, latencyMicros -> {
-                if (isMeasured) {
-                    latencies.recordValue(latencyMicros);
-                    memberLatencies.get(index).recordValue(latencyMicros);
-                    if (sinceFaultMicros >= 0) {
-                        (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
-                                .recordValue(latencyMicros);
-                    }
+                SimulatedValidator validator =
+                        busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
+                                ? submitters.getFirst()
+                                : drawSubmitter(context.random(), submitters);
+                if (validator.isPaused()) {
+                    continue;
                 }
-            });
-        }}
+                submittedCount += isMeasured ? batchSize : 0;
+                int index = validator.getIndex();
+                List<Envelope> envelopes = Stream.generate(
+                                () -> signInstruction(cluster, keys, index, nextSequences[index]++))
+                        .limit(batchSize)
+                        .toList();
+                validator.submitEnvelopes(envelopes, latencyMicros -> {
+                    if (isMeasured) {
+                        latencies.recordValue(latencyMicros);
+                        memberLatencies.get(index).recordValue(latencyMicros);
+                        if (sinceFaultMicros >= 0) {
+                            (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
+                                    .recordValue(latencyMicros);
+                        }
+                    }
+                });
+            }
+        }
         long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
         long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
         long refusedCount = submitters.stream()
@@ -240,7 +242,9 @@ final class TimedRun {
         for (RoundWait reason : RoundWait.values()) {
             waitMillis.put(
                     reason,
-                    ClusterTotals.sumCounters(submitters, status -> status.roundWaitMillis().getOrDefault(reason, 0L))
+                    ClusterTotals.sumCounters(
+                                    submitters,
+                                    status -> status.roundWaitMillis().getOrDefault(reason, 0L))
                             / submitters.size());
         }
         cluster.stopValidators();
@@ -269,7 +273,8 @@ final class TimedRun {
                         / submitters.size()
                         / Arrays.stream(nextSequences).sum());
         summary.put("suspected_count", Math.ceilDiv(suspicionCount, submitters.size()));
-        waitMillis.forEach((reason, millis) -> summary.put("wait_" + reason.name().toLowerCase(Locale.ROOT) + "_ms", millis));
+        waitMillis.forEach(
+                (reason, millis) -> summary.put("wait_" + reason.name().toLowerCase(Locale.ROOT) + "_ms", millis));
         summary.put("finalized_count", latencies.getTotalCount());
         summary.put("refused_count", refusedCount);
         summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
@@ -375,7 +380,9 @@ final class TimedRun {
                 defaults.maxUnitEnvelopes(),
                 defaults.maxUnitInstructions(),
                 Objects.requireNonNullElse(fixedVotes, defaults.fixedVotes()),
-                Objects.requireNonNullElse(priorityTierSize, ProtocolParameters.createDefaults(validatorCount).priorityTierSize()),
+                Objects.requireNonNullElse(
+                        priorityTierSize,
+                        ProtocolParameters.createDefaults(validatorCount).priorityTierSize()),
                 defaults.gcDepth(),
                 defaults.sequenceWindow(),
                 defaults.snapshotInterval(),

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,13 +34,19 @@ class TimedRunTest {
         assertThat(undefendedCoinCount).isPositive();
     }
 
+    /** A seed's choice of recipients changes its block interval by up to 4% either way. */
     @Test
     void relaysKeepTheFaultFreeBlockRateUnderWithholding() {
-        Map<String, Long> withheld = measureLatency(1, "--lie WITHHOLD");
+        List<Map<String, Long>> withheld = LongStream.rangeClosed(1, 8)
+                .mapToObj(seed -> measureLatency(seed, "--lie WITHHOLD"))
+                .toList();
 
-        assertThat(withheld.get("settled_block_ms"))
-                .isLessThan(measureLatency(1, "--crashed 0").get("settled_block_ms") * 11 / 10);
-        assertThat(withheld.get("settled_fetches_per_s")).isLessThanOrEqualTo(1);
+        assertThat(withheld.stream()
+                        .mapToLong(summary -> summary.get("settled_block_ms"))
+                        .average()
+                        .orElseThrow())
+                .isLessThan(measureLatency(1, "--crashed 0").get("settled_block_ms") * 1.08);
+        assertThat(withheld).allMatch(summary -> summary.get("settled_fetches_per_s") <= 1);
     }
 
     @Test

@@ -112,17 +112,20 @@ public final class AcknowledgementHandler {
         int creator = reference.creator();
         boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
         UnitSize size = new UnitSize(committee.parameters(), unit.getPayloadBytes(), unit.getEnvelopeCount());
-        // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the rounds.
-        boolean hasUnknownGateway =
-                isCheckable && size.envelopeFraction() > UnitSize.MAX_SMALL_FRACTION && callbacks.hasUnknownGateway(unit);
+        // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
+        // rounds.
+        boolean hasUnknownGateway = isCheckable
+                && size.envelopeFraction() > UnitSize.MAX_SMALL_FRACTION
+                && callbacks.hasUnknownGateway(unit);
         boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount()) || hasUnknownGateway;
         boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || isSuspected(creator))
                 && !size.isSmall()
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
-        // A validator that catches up fetches every unit, which is no evidence against creator. A heavy unit can be linked that late.
-        boolean isFetched =
-                unit.getArrival().sourcePeer() != creator && (isHeavy || reference.round() > callbacks.getClusterHeight());
+        // A validator that catches up fetches every unit, which is no evidence against creator. A heavy unit can be
+        // linked that late.
+        boolean isFetched = unit.getArrival().sourcePeer() != creator
+                && (isHeavy || reference.round() > callbacks.getClusterHeight());
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;

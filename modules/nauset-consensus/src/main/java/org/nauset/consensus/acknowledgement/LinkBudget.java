@@ -2,6 +2,7 @@ package org.nauset.consensus.acknowledgement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
@@ -35,7 +36,7 @@ final class LinkBudget {
         boolean hasPrecedent(UnitState state);
     }
 
-    private record Charge(UnitState state, long sizeBytes, long endHeight) {}
+    private record Charge(UnitState state, long sizeBytes, long endHeight, boolean isNeeded) {}
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -67,7 +68,7 @@ final class LinkBudget {
         charges.removeIf(charge -> charge.endHeight() <= graph.getCertifiedHeight()
                 || (charge.state().fetchedCount == 0 && evidence.isWidelyHeld(charge.state())));
         for (UnitState state = selectUnit(); state != null; state = selectUnit()) {
-            releaseUnit(state);
+            releaseUnit(state, /* isNeeded= */ false);
         }
         recordProgress();
         if (linkableUnits.getDeferredUnits().isEmpty() || graph.getQuorumRound() <= quorumRound) {
@@ -90,7 +91,7 @@ final class LinkBudget {
         if (!neededUnits.isEmpty()) {
             neededMillis = Math.min(neededMillis, context.getNowMillis());
             if (context.getNowMillis() >= neededMillis + computeWaitMillis(neededUnits)) {
-                neededUnits.forEach(this::releaseUnit);
+                neededUnits.forEach(state -> releaseUnit(state, /* isNeeded= */ true));
                 recordProgress();
             }
         }
@@ -105,7 +106,10 @@ final class LinkBudget {
     }
 
     private long computeWaitMillis(List<UnitState> neededUnits) {
-        if (isAffordable(neededUnits.stream().mapToLong(this::computeCostBytes).sum(), NEEDED_BUDGET_BYTES)) {
+        if (isAffordable(
+                charges.stream(),
+                neededUnits.stream().mapToLong(this::computeCostBytes).sum(),
+                NEEDED_BUDGET_BYTES)) {
             return isUnitExpected(1) ? QUORUM_WAIT_MILLIS : 0;
         }
         return isUnitExpected(EXPECTED_ROUNDS) ? OVER_BUDGET_WAIT_MILLIS : 0;
@@ -135,22 +139,29 @@ final class LinkBudget {
                 next = state;
             }
         }
-        return next != null && isAffordable(computeCostBytes(next), BUDGET_BYTES) ? next : null;
+        // Liars can make their own units the needed ones, which must not use up the others' turns.
+        return next != null
+                        && isAffordable(
+                                charges.stream().filter(charge -> !charge.isNeeded()),
+                                computeCostBytes(next),
+                                BUDGET_BYTES)
+                ? next
+                : null;
     }
 
     /** A cost that exceeds the whole budget is affordable while nothing else is charged. */
-    private boolean isAffordable(long costBytes, long budgetBytes) {
-        long chargedBytes = charges.stream().mapToLong(Charge::sizeBytes).sum();
+    private static boolean isAffordable(Stream<Charge> countedCharges, long costBytes, long budgetBytes) {
+        long chargedBytes = countedCharges.mapToLong(Charge::sizeBytes).sum();
         return chargedBytes == 0 || chargedBytes + costBytes <= budgetBytes;
     }
 
-    private void releaseUnit(UnitState state) {
+    private void releaseUnit(UnitState state, boolean isNeeded) {
         int creator = state.getReference().creator();
         releaseRounds[creator] = linkableUnits.getQuorumRound();
         long costBytes = computeCostBytes(state);
         if (costBytes > 0) {
             chargedRounds[creator] = state.getReference().round();
-            charges.add(new Charge(state, costBytes, linkableUnits.getQuorumRound() + CHARGE_HEIGHTS));
+            charges.add(new Charge(state, costBytes, linkableUnits.getQuorumRound() + CHARGE_HEIGHTS, isNeeded));
         }
         state.isDeferred = false;
         linkableUnits.retryUnit(state.getReference());

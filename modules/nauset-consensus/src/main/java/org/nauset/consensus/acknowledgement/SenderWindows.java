@@ -80,7 +80,9 @@ public final class SenderWindows {
                 usedSize += charge.state().size.getFraction();
             }
         }
-        return usedSize >= windowSize && !context.ports().parentOverride().ignoresAcknowledgements() && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
+        return usedSize >= windowSize
+                && !context.ports().parentOverride().ignoresAcknowledgements()
+                && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
     }
 
     private Window getWindow(int sender, int creator) {

@@ -69,9 +69,10 @@ public final class PendingUnit {
     }
 
     long getChargedBytes() {
-        long chargedBytes = OVERHEAD_BYTES + unit.unit().payload().getLength();
+        long chargedBytes = (long) OVERHEAD_BYTES + unit.unit().payload().getLength();
         for (Envelope envelope : unit.envelopes()) {
-            chargedBytes += ENVELOPE_OVERHEAD_BYTES + (long) INSTRUCTION_OVERHEAD_BYTES * envelope.getPayloads().size();
+            chargedBytes += ENVELOPE_OVERHEAD_BYTES
+                    + (long) INSTRUCTION_OVERHEAD_BYTES * envelope.getPayloads().size();
         }
         return chargedBytes;
     }

@@ -15,8 +15,8 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;
-import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
@@ -247,7 +247,7 @@ class AcknowledgedParentsTest {
         ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
         long round = cluster.pauseRounds();
         for (int count = 0; count < 3 * 40; count++) {
-            cluster.submitEnvelope(count % 3, cluster.signInstructions(2 * count, ""));
+            cluster.submitEnvelope(count % 3, cluster.signInstructions(2L * count, ""));
         }
         cluster.limitRounds(round + 1);
         cluster.runFor(100);

@@ -37,7 +37,8 @@ class BatchLimitTest {
     /** The same with default rules, where the units are heavy, and the queue refuses what it cannot hold. */
     @ParameterizedTest(name = "units limited by {0}")
     @CsvSource({"envelopes, 512, 1, 1", "bytes, 8, 63, 1024"})
-    void windowKeepsHeavyUnitsBelowTheLimit(String limitName, int unitEnvelopeCount, int payloadCount, int payloadBytes) {
+    void windowKeepsHeavyUnitsBelowTheLimit(
+            String limitName, int unitEnvelopeCount, int payloadCount, int payloadBytes) {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
         fillHiddenUnits(cluster, unitEnvelopeCount, payloadCount, payloadBytes);
 
@@ -45,7 +46,8 @@ class BatchLimitTest {
 
         List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(3 * REVEALED_UNIT_COUNT);
         assertThat(blocks)
-                .allMatch(block -> block.entries().size() < EXPECTED_UNITS_PER_BLOCK * unitEnvelopeCount * payloadCount);
+                .allMatch(
+                        block -> block.entries().size() < EXPECTED_UNITS_PER_BLOCK * unitEnvelopeCount * payloadCount);
         assertThat(ScriptedCluster.listEntries(blocks))
                 .extracting(Entry::sequence)
                 .doesNotHaveDuplicates()

@@ -95,7 +95,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
                 validatorCount,
                 context.cluster().getCommittee().getFaultBound(),
                 context.settings().tuning().uplinkBytesPerSecond());
-        budget = new UplinkBudget(reports, unitMillis);
+        budget = new UplinkBudget(reports, parameters.maxUnitBytes(), unitMillis);
         selector = new ProxySelector(validatorCount, context.getOwnIndex(), parameters);
         openLists = new OpenLists(context.ports().envelopes(), callbacks, registry::isExecutable, attempts);
         proxyQueue = new ProxyQueue(context, registry);

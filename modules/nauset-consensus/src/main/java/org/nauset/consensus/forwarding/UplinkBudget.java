@@ -20,7 +20,13 @@ final class UplinkBudget {
     /** A unit of this many times its budget is divided even if the lasting load is within the budget. */
     private static final double BURST_FACTOR = 2;
 
+    /** Units that are fuller than this leave no reliable space, so forwarded envelopes would only time out. */
+    private static final double MAX_MEAN_FILL_FRACTION = 0.5;
+
+    private static final double MAX_PROXY_FILL_FRACTION = 0.75;
+
     private final PeerReports reports;
+    private final int maxUnitBytes;
 
     /** What own units would hold without forwarding. */
     private final RateMeter offered;
@@ -30,7 +36,8 @@ final class UplinkBudget {
     private final RateMeter units;
     private int recipientCount = 1;
 
-    UplinkBudget(PeerReports reports, long nowMillis) {
+    UplinkBudget(PeerReports reports, int maxUnitBytes, long nowMillis) {
+        this.maxUnitBytes = maxUnitBytes;
         this.reports = reports;
         offered = new RateMeter(nowMillis);
         forwarded = new RateMeter(nowMillis);
@@ -54,7 +61,8 @@ final class UplinkBudget {
         double maxRate = Math.max(computeMinOwnRate(), computeUnitRate(uplinkFraction));
         double maxBytes = maxRate / 1000 * elapsedMillis;
         boolean isExcessive = offered.getRate() > maxRate || offeredBytes > BURST_FACTOR * maxBytes;
-        return reports.isUplinkKnown() && isExcessive ? offeredBytes - maxBytes : 0;
+        boolean hasClusterSpace = cluster.getRate() / (recipientCount + 1) < computeFillRate(MAX_MEAN_FILL_FRACTION);
+        return reports.isUplinkKnown() && isExcessive && hasClusterSpace ? offeredBytes - maxBytes : 0;
     }
 
     void recordForwardedBytes(int sizeBytes, long nowMillis) {
@@ -72,7 +80,7 @@ final class UplinkBudget {
 
     /** The payload rate that is left for other validators' envelopes; negative if there is none. */
     double computeSpareRate() {
-        return computeUnitRate(PROXY_FRACTION) - offered.getRate();
+        return Math.min(computeUnitRate(PROXY_FRACTION), computeFillRate(MAX_PROXY_FILL_FRACTION)) - offered.getRate();
     }
 
     double getUnitsPerSecond() {
@@ -81,6 +89,10 @@ final class UplinkBudget {
 
     int getRecipientCount() {
         return recipientCount;
+    }
+
+    private double computeFillRate(double fillFraction) {
+        return fillFraction * maxUnitBytes * units.getRate();
     }
 
     private double computeMinOwnRate() {

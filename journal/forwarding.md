@@ -32,7 +32,28 @@ finalized only 32,000/s. The mean validator needs less than half of 300 Mbit/s.
 | | The 10 best-connected killed | 1,189 / 1,675 | |
 | | 10 censors | 810 / **8,617** | The honest validators would need over 70% of their uplinks |
 
-HOSTS
+## On 64 hosts
+
+One run each, with 300 Mbit/s per host and a member at 40%. The first build's budget was a rate, half of the uplink.
+
+| Build | Case | p50 / p99 (ms) | Worst 10 s (ms) | Note |
+|---|---|---|---|---|
+| 0.3.0 | No fault | | 3,165 | 3.5 blocks a second |
+| First | No fault | 691 / 1,288 | 1,462 | 6 to 11 rounds a second. The median estimate was 31 MB/s, of 37.5. Gateways had spread most of the load themselves. |
+| First | 21 killed | 2,213 / 6,795 | **7,891** | Rounds of 500 ms, 12,600/s final and 848,000 refused, on mostly idle links. The p99 was 2.1 s before the fault too. |
+
+In the last run almost nothing was forwarded, and the credit window had fallen to its floor. With exactly q validators each round waits for the largest unit, and half of the
+uplink for 500 ms is more than a full unit. So a unit now gets what half of the uplink sends in at most 60 ms, and a single unit of twice its budget is divided too.
+Simulated as above at 6,000/s, spread at random in portions of 6 kB, for 6 s:
+
+| Budget | No fault: p99 (ms) | 10 killed: p99; block interval (ms) |
+|---|---|---|
+| A rate | 707 | 1,377; 206 |
+| Per unit | 639 | 1,278; 189 |
+| Per unit, and a single one is divided from 1.3 times its budget | 652 | 1,288; 186 |
+
+Without a cap, the first build forwarded at most 1 kB/s per validator at the standard load. At three times the capacity it forwarded 1% of the load, with a median of 40 timeouts
+per validator, because the proxies' units were full. Nothing is forwarded now while units are half full on average.
 
 ## Wrong guesses and failures
 
@@ -40,6 +61,7 @@ HOSTS
   every proxy. The estimate now extrapolates from two quantiles. In the same test it is 0.5 to 0.9 times the true rate.
 - **The lowest delay was taken for that of empty queues.** Under a steady load every probe behind a unit is queued, so one now precedes the unit every 2 s. This was argued, and changed together with the above.
 - **With two reports, the worse one counted.** One slow recipient then made three validators forward, and `SlowLinkTest` failed by 72 ms.
+- **A recent allowance was taken for a live proxy.** After a kill, every timeout was for a batch that went to a dead peer, for four more rounds. A proxy's units must now be current.
 - A longer route looks like a standing queue for up to a minute. That only causes needless forwarding, and a lower bound on the estimate keeps single envelopes out of it.
 
 ## What liars can do

@@ -129,6 +129,9 @@ public final class AcknowledgementHandler {
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
+        if (isHeavy && !state.isDeferred) {
+            linkBudget.recordOwnHeavyUnit(reference.round());
+        }
         linkableUnits.addUnit(state);
         if (size.isSmall()) {
             return false;

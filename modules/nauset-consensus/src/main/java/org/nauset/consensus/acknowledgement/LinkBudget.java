@@ -19,6 +19,9 @@ final class LinkBudget {
     /** A charge ends when the certified height is this far above the quorum round of its release, or all peers had a direct copy. */
     private static final int CHARGE_HEIGHTS = 2;
 
+    /** A turn lasts for this much of a full unit, so that a creator of smaller units gets as many bytes as a flooder. */
+    private static final double TURN_FRACTION = 0.9;
+
     private static final long SEARCH_INTERVAL_MILLIS = 10;
     /** How long a round that deferred units would complete waits for the creators that it expects. */
     private static final long QUORUM_WAIT_MILLIS = 40;
@@ -43,10 +46,15 @@ final class LinkBudget {
     private final LinkableUnits linkableUnits;
     private final Evidence evidence;
     private final List<Charge> charges = new ArrayList<>();
-    /** By creator, the quorum round of its latest release. Free ones count too, so that validators agree on whose turn it is. */
+    /** By creator, the quorum round at which its latest turn ended. Free releases count too, so that validators agree on whose turn it is. */
     private final long[] releaseRounds;
+    /** By creator, the full units that were released in its current turn. */
+    private final double[] turnFractions;
     /** By creator, the round of its latest charged unit. */
     private final long[] chargedRounds;
+
+    /** The round of the newest own unit that is heavy. */
+    private long ownHeavyRound;
 
     private long quorumRound;
     /** Since when deferred units could complete a round above quorumRound, or Long.MAX_VALUE. */
@@ -60,7 +68,13 @@ final class LinkBudget {
         this.linkableUnits = linkableUnits;
         this.evidence = evidence;
         releaseRounds = new long[context.getValidatorCount()];
+        turnFractions = new double[context.getValidatorCount()];
         chargedRounds = new long[context.getValidatorCount()];
+    }
+
+    /** Peers charge that unit, so they release less of others. Each link ahead of them would delay all later own units. */
+    void recordOwnHeavyUnit(long round) {
+        ownHeavyRound = Math.max(ownHeavyRound, round);
     }
 
     /** Returns when to call it again, absent other input. */
@@ -141,6 +155,7 @@ final class LinkBudget {
         }
         // Liars can make their own units the needed ones, which must not use up the others' turns.
         return next != null
+                        && graph.getCertifiedHeight() >= ownHeavyRound
                         && isAffordable(
                                 charges.stream().filter(charge -> !charge.isNeeded()),
                                 computeCostBytes(next),
@@ -157,7 +172,11 @@ final class LinkBudget {
 
     private void releaseUnit(UnitState state, boolean isNeeded) {
         int creator = state.getReference().creator();
-        releaseRounds[creator] = linkableUnits.getQuorumRound();
+        turnFractions[creator] += state.size.getFraction();
+        if (turnFractions[creator] >= TURN_FRACTION) {
+            turnFractions[creator] = 0;
+            releaseRounds[creator] = linkableUnits.getQuorumRound();
+        }
         long costBytes = computeCostBytes(state);
         if (costBytes > 0) {
             chargedRounds[creator] = state.getReference().round();

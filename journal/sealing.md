@@ -55,4 +55,4 @@ goes to the journal without a ciphertext, and only an unknown key leads to a fet
 
 - After a key's loss, an entry with an invalid key block stays `key_unavailable`, because no seed exists that proves it invalid. The operator skips it on another party's word.
 - A disclosure opens the whole key block. A content key per payment would be finer, but would need a commitment in every payload.
-- A member can publish another member's public key, since no proof of possession is required. It gives away only its own inbox.
+- A member can publish another member's public key, since no proof of possession is required. It gives away only its own inbox. ([The review](review-sealing.md) found and removed one further effect.)

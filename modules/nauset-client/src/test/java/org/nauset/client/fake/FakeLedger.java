@@ -112,7 +112,7 @@ public final class FakeLedger {
                 : null;
     }
 
-    synchronized List<CertifiedBlock> getBlocks() {
+    public synchronized List<CertifiedBlock> getBlocks() {
         return blocks;
     }
 

@@ -8,6 +8,7 @@ import static org.nauset.client.fake.FakeCluster.waitUntil;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
@@ -17,15 +18,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
+import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.DirectoryDigest;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.sealing.KeyDirectory;
@@ -103,6 +107,29 @@ class KeyDirectoryClientTest extends SealingFixture {
 
         waitUntil(() -> getClient().getDirectory().getVersion() == 3);
         assertThat(waitForOutcome(gateway.submit(SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    /** The replay verifies one newer checkpoint per second, and does not reach the retirement within the timeout. */
+    @Test
+    void aReplayingReaderHidesNoRetirementFromAnIdleSender() {
+        getClient().fetchCurrentDirectory(cluster.getGatewayCredentials(0)).join();
+        int firstIndex = cluster.getLedger().getBlocks().size();
+        synchronized (cluster.getLedger()) {
+            for (long sequence = 0; sequence < 2 * FakeCluster.TIMEOUT.toSeconds(); sequence++) {
+                cluster.orderInstruction(sequence, Attributes.NONE);
+            }
+            keyrings.orderKey(2, true);
+        }
+        List<CertifiedBlock> blocks = cluster.getLedger().getBlocks();
+        long startNanos = System.nanoTime();
+
+        waitUntil(() -> {
+            int elapsedSeconds = (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+            cluster.getContext()
+                    .getVerifier()
+                    .verifyCheckpoint(blocks.get(firstIndex + elapsedSeconds).checkpoint());
+            return getClient().getDirectory().getVersion() == 3;
+        });
     }
 
     @Test

@@ -77,9 +77,14 @@ class LinkBudgetFairnessTest {
             if (message instanceof UnitMessage unit) {
                 UnitReference reference = unit.unit().getReference();
                 if (reference.creator() >= 1 && reference.creator() <= 4) {
-                    creatorsByRound.computeIfAbsent(reference.round(), _ -> new BitSet()).set(reference.creator());
+                    creatorsByRound
+                            .computeIfAbsent(reference.round(), _ -> new BitSet())
+                            .set(reference.creator());
                 }
-                while (creatorsByRound.getOrDefault(nextRound[0] - 1, new BitSet()).cardinality() == 4) {
+                while (creatorsByRound
+                                .getOrDefault(nextRound[0] - 1, new BitSet())
+                                .cardinality()
+                        == 4) {
                     sendUnit.run();
                 }
             }

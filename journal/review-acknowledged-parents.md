@@ -1,0 +1,46 @@
+# Review of acknowledged parents (model-labelled)
+
+A model that wrote none of the code compared [the protocol's argument](../docs/protocol.md#acknowledged-parents) with `consensus.acknowledgement`, the parent selection and the envelope checks.
+
+**Verdict.** The argument that rounds continue holds. It did not cover whether a busy honest creator's units are ordered, and liars could prevent or delay that in two ways. Both are repaired.
+
+## The steps
+
+| Step | What the code must do | Finding |
+|---|---|---|
+| 1 | A full window reopens | `SenderWindows` admits a unit 2 s after its last charge, and a refusal does not restart that time. The fetcher's retries were not read |
+| 2 | Every check ends in an acknowledgement | Each end of a heavy pass calls the listener, also for a unit that is attested, ordered or below the floor. The timeout for unknown gateways is per creator, and serves the oldest unit first |
+| 2 | Losses are repeated | Items repeat until the unit is certified or below the floor, so one that was dropped as too early, or displaced by a fork variant, arrives later. A replayed unit is acknowledged again |
+| 3 | A unit that is heavy anywhere is acknowledged everywhere | Only small units get no acknowledgement, and smallness is a function of the unit and the parameters |
+| 4 | A needed release happens | The search takes the lowest round that can be completed. Its wait is bounded, and restarts only when the linkable quorum round rises |
+| 5 | A linkable quorum is signed on | The parent selector's wait for trusted creators is bounded |
+
+The text first described linking without the budget: q acknowledgements were neither sufficient nor necessary in the code. It now has the three ways of release.
+
+**Clocks.** `ordering`, `ledger` and the block builder read no clock and import nothing from `acknowledgement`. Timers influence which parents an own unit links, and any quorum is safe.
+The ledger's deadlines use the block time, which is computed from ordered units alone.
+
+## Faults
+
+`LinkBudgetFairnessTest` has seven validators. A liar sends statuses, acknowledges nothing, and links no unit of the busy validator. Each figure is from one deterministic run, without forwarding.
+
+1. **Needed units used up the budget.** A liar made its 144 KB unit the cheapest needed one in every round, and its charges left no room for the busy creator's 175 KB.
+   None of that creator's units was ordered in 73 heights. Needed units now have no share in that budget, and the creator got 32,738 of the 56,000 instructions that it was offered in 16 s.
+2. **A creator of small heavy units lagged behind a flooder.** It had 30 KB per round, and the liar 480 KB.
+
+| Rule | The creator's worst lag in rounds |
+|---|---|
+| A turn is one unit | 87 |
+| A turn lasts for 0.9 full units | About 50 |
+| A creator with an uncertified heavy unit releases nothing by budget | 87 |
+| Both, chosen | 7 |
+
+The first guess was the turn alone. But the creator's own units cost it no budget, so it linked the flood faster than its peers released it, and its later units waited behind those ancestors.
+
+A first reproduction, in which the liar ran an honest core and only lost its acknowledgements, showed no starvation of the victim: that liar stopped once peers linked units that it could not link.
+
+## Limits that remain
+
+- The budget is fixed. While a responsive peer withholds acknowledgements, all heavy creators that no quorum needs share about 512 KiB per four or five rounds. With f flooders, a busy honest creator
+  gets about 1 / (f + 1) of that (calculated), and depends on forwarding and on its gateways' failover. This was not run with 64 validators.
+- An acknowledgement names 64 bits of a digest. A creator that finds two variants with equal bits gets one's acknowledgements for both. That costs peers a fetch, and affects no decision.

@@ -27,6 +27,7 @@ RECIPIENTS = (LIAR, OTHER_RECIPIENT, LEAVER)
 LINES_PER_SUBMIT = 40
 # Before this fault time the liar omits and reorders entries and shortens heads. Then it sends true heads and no entry.
 STALL_SECONDS = 3600
+STALL_TIMEOUT_SECONDS = 15
 SCENARIO = {
     "validator_count": VALIDATOR_COUNT,
     "gateway_count": GATEWAY_COUNT,
@@ -120,6 +121,15 @@ class InboxCheck(ClientCheck):
             raise RuntimeError(f"the liar has exit_code={liar.returncode}; see its liar.log")
         return run_nauset("status", "--config", self.directory / "reader.toml", f"--validator={LIAR}").returncode == 0
 
+    def is_lying(self) -> bool:
+        """A reader of the liar alone must fail or stall, or the other checks would pass without a lie."""
+        command: list[str | Path] = [REPOSITORY_ROOT / "nauset", "tail", "--config", self.directory / "reader.toml"]
+        try:
+            command += ["--from=0", "--count=1", f"--validator={LIAR}"]
+            return subprocess.run(command, capture_output=True, timeout=STALL_TIMEOUT_SECONDS, check=False).returncode != 0
+        except subprocess.TimeoutExpired:
+            return True
+
     @contextmanager
     def run_liar(self, fault_seconds: int) -> Iterator[None]:
         """Replaces the liar's process by the lab's, which reads the origin of fault time from its standard input."""
@@ -141,7 +151,7 @@ class InboxCheck(ClientCheck):
                     print(round((time.time() - fault_seconds) * 1000), file=liar.stdin, flush=True)
                     wait_until("the liar's start", lambda: self.has_started(liar))
                     yield
-                    self.check_condition(liar.poll() is None, "complete_record", "the liar's process has exited")
+                    self.check_condition(liar.poll() is None and self.is_lying(), "complete_record", "the liar has stopped lying")
                 finally:
                     liar.kill()
 
@@ -173,8 +183,8 @@ class InboxCheck(ClientCheck):
             self.submit_payments(())
             self.submit_payments((LIAR,), "--unsealed")
             self.check_late_reader(LIAR)
-            for process_id in self.process_ids[LIAR + 1 :]:
-                os.kill(process_id, signal.SIGKILL)
+        for process_id in self.process_ids[LIAR + 1 :]:
+            os.kill(process_id, signal.SIGKILL)
         time.sleep(1)
         self.start_cluster()
 

@@ -84,17 +84,15 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
     @Override
     public int estimateEncodedBytes() {
         return Math.toIntExact(PART_OVERHEAD_BYTES
-                + parts.stream()
-                        .mapToLong(part -> estimatePartBytes(part.batch(), part.entries()))
-                        .sum());
+                + parts.stream().mapToLong(part -> estimatePartBytes(part)).sum());
     }
 
-    /** An upper bound on the encoded size of a part, or of a whole block. */
-    public static long estimatePartBytes(List<BatchUnit> batch, List<Entry> entries) {
+    /** An upper bound on the encoded size of a part without its control records. */
+    public static long estimatePartBytes(Part part) {
         return PART_OVERHEAD_BYTES
-                + InboxLengths.MAX_ENCODED_BYTES
-                + (long) MAX_BATCH_UNIT_BYTES * batch.size()
-                + entries.stream().mapToLong(Entry::getEncodedBytes).sum();
+                + part.inboxLengths().getContentBytes()
+                + (long) MAX_BATCH_UNIT_BYTES * part.batch().size()
+                + part.entries().stream().mapToLong(Entry::getEncodedBytes).sum();
     }
 
     @Override

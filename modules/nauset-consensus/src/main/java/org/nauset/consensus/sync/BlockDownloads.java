@@ -76,7 +76,7 @@ final class BlockDownloads {
                         context.ports().store().getArchive(), blocks.getFirst().getHeader());
             }
             long totalBytes = blocks.stream()
-                    .mapToLong(block -> BlockReply.estimatePartBytes(block.batch(), block.entries()))
+                    .mapToLong(block -> BlockReply.estimatePartBytes(new BlockReply.Part(block)))
                     .sum();
             return new VerifiedReply(true, blocks, totalBytes);
         } catch (MalformedException exception) {

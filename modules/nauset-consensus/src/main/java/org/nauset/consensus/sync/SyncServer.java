@@ -147,8 +147,8 @@ public final class SyncServer {
                 parts.add(part);
             }
             // Charging each part for the whole block would delay the next part beyond the requester's timeout.
-            replyBytes += Math.min(
-                    BlockReply.estimatePartBytes(block.batch(), block.entries()), PeerMessage.SYNC_REPLY_BYTES);
+            replyBytes +=
+                    Math.min(BlockReply.estimatePartBytes(new BlockReply.Part(block)), PeerMessage.SYNC_REPLY_BYTES);
             replyBytes += part.records().stream()
                     .mapToInt(record -> record.encode().getLength())
                     .sum();

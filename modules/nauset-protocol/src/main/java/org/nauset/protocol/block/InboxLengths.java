@@ -16,9 +16,6 @@ public final class InboxLengths {
     /** Those of a block from before protocol version 4. */
     public static final InboxLengths NONE = new InboxLengths(new int[0], new long[0]);
 
-    public static final int MAX_ENCODED_BYTES =
-            Integer.BYTES + Genesis.MAX_VALIDATOR_COUNT * (Short.BYTES + Long.BYTES);
-
     /** Ascending. */
     private final int[] memberIndexes;
 
@@ -59,6 +56,11 @@ public final class InboxLengths {
                 writer.writeUnsignedShort(memberIndexes[headIndex]).writeLong(endOrdinals[headIndex]);
             }
         }
+    }
+
+    /** The encoded size without the count. */
+    public int getContentBytes() {
+        return memberIndexes.length * (Short.BYTES + Long.BYTES);
     }
 
     public int getHeadCount() {

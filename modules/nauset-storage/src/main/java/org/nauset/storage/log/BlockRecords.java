@@ -69,7 +69,7 @@ public final class BlockRecords {
     }
 
     /** Buffer estimates; a longer body only costs a copy. */
-    private static final int FIXED_BYTES = 512 + InboxLengths.MAX_ENCODED_BYTES;
+    private static final int FIXED_BYTES = 512;
 
     private static final int BYTES_PER_UNIT = 128;
     private static final int BYTES_PER_BUILT_ENTRY = 8;
@@ -310,6 +310,7 @@ public final class BlockRecords {
 
     private static int estimateBodyBytes(BlockContent block, int bytesPerEntry) {
         return FIXED_BYTES
+                + block.inboxLengths().getContentBytes()
                 + block.batch().size() * BYTES_PER_UNIT
                 + block.entries().size() * bytesPerEntry;
     }

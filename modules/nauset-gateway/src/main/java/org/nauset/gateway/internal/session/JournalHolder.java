@@ -28,8 +28,11 @@ final class JournalHolder implements AutoCloseable {
     private static final int MIN_STEP_EVENT_COUNT = 256;
 
     private static final int RECOVERY_STEP_EVENT_COUNT = 4096;
-    /** The search for retained receipts waits for silent validators. A takeover would only start it again. */
-    static final long REPLAY_TIMEOUT_MILLIS = 60_000;
+    /**
+     * A takeover would only restart the search for retained receipts, which waits for silent validators, or the wait for credit.
+     * But the only validators that this instance reaches may be lagging or lying.
+     */
+    static final long PROGRESS_TIMEOUT_MILLIS = 60_000;
 
     private final InstanceContext context;
     private final HeldJournal journal;
@@ -46,8 +49,8 @@ final class JournalHolder implements AutoCloseable {
 
     private @Nullable ProtocolParameters checkedParameters;
     private long publishedHeight;
-    /** When the last receipt arrived, or else when the wait for a session began. */
-    private long replayProgressMillis;
+    /** When the last receipt arrived, or else when the wait for a session or an outcome began. */
+    private long progressMillis;
 
     JournalHolder(InstanceContext context, HeldJournal journal, Runnable wakeUpHandler) throws JournalException {
         this.context = context;
@@ -58,7 +61,7 @@ final class JournalHolder implements AutoCloseable {
         suspensionDetector = new SuspensionDetector(context.clock());
         conflictingRequests = new ConflictingRequests(context.clock(), table);
         publishedHeight = context.getVerifiedHeight();
-        replayProgressMillis = context.clock().getMonotonicMillis();
+        progressMillis = context.clock().getMonotonicMillis();
         channel = context.cluster().openChannel(records.getNextOrdinal(), wakeUpHandler);
         if (records.getRevocation() != null) {
             enterRevokedState(SessionState.REVOKED);
@@ -210,7 +213,7 @@ final class JournalHolder implements AutoCloseable {
     private void endSession(String cause) {
         LOGGER.warn("Opening a new session, because {}", cause);
         state = SessionState.OPENING;
-        replayProgressMillis = context.clock().getMonotonicMillis();
+        progressMillis = context.clock().getMonotonicMillis();
         opener.abandonAttempt();
         channel.endSession();
     }
@@ -250,13 +253,14 @@ final class JournalHolder implements AutoCloseable {
         }
     }
 
-    /** G8: the height does not advance while envelopes wait and no receipt arrives, unless they wait for credit. */
+    /** G8: the height does not advance while envelopes wait and no receipt arrives, except early in a replay or a wait for credit. */
     private void publishHeight(boolean hasReceipt) throws JournalException {
         long nowMillis = context.clock().getMonotonicMillis();
-        replayProgressMillis = hasReceipt ? nowMillis : replayProgressMillis;
-        boolean isReplaying = opener.isAttemptFinal() && nowMillis - replayProgressMillis < REPLAY_TIMEOUT_MILLIS;
-        boolean hasWaitingEnvelopes = state == SessionState.OPENING ? !isReplaying : table.getCount() > 0;
-        if (hasReceipt || !hasWaitingEnvelopes || channel.getStatistics().isAwaitingCredit()) {
+        boolean hasProgress = hasReceipt || (state != SessionState.OPENING && table.getCount() == 0);
+        progressMillis = hasProgress ? nowMillis : progressMillis;
+        if (hasProgress
+                || (nowMillis - progressMillis < PROGRESS_TIMEOUT_MILLIS
+                        && (opener.isAttemptFinal() || channel.getStatistics().isAwaitingCredit()))) {
             publishedHeight = context.getVerifiedHeight();
         }
         journal.publishHeight(publishedHeight);

@@ -401,7 +401,7 @@ class GatewayStateMachineTest {
         ledger.orderSession(first.attemptSession());
         ScriptedInstance standby = createInstance(database);
         long startMillis = ledger.nowMillis;
-        long timeoutMillis = JournalHolder.REPLAY_TIMEOUT_MILLIS;
+        long timeoutMillis = JournalHolder.PROGRESS_TIMEOUT_MILLIS;
 
         while (standby.getPhase() != Phase.RECOVERING && ledger.nowMillis - startMillis < 2 * timeoutMillis) {
             SessionId attemptedId = first.attemptSession();
@@ -412,6 +412,22 @@ class GatewayStateMachineTest {
         }
 
         assertThat(ledger.nowMillis - startMillis).isStrictlyBetween(timeoutMillis, 2 * timeoutMillis);
+    }
+
+    @Test
+    void standbyReplacesAHolderThatNeverGetsCredit() {
+        first.openSession();
+        ScriptedInstance standby = createInstance(database);
+        runCluster(JournalHolder.PROGRESS_TIMEOUT_MILLIS, first, standby);
+        first.isAwaitingCredit = true;
+        first.submit("a", "pay");
+
+        runCluster(JournalHolder.PROGRESS_TIMEOUT_MILLIS, first, standby);
+        assertThat(standby.getPhase()).isEqualTo(Phase.STANDBY);
+        runCluster(TakeoverTimer.TAKEOVER_TIMEOUT_MILLIS + 1000, first, standby);
+        standby.openSession();
+
+        assertThat(first.getPhase()).isEqualTo(Phase.STANDBY);
     }
 
     @Test

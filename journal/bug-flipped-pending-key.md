@@ -21,3 +21,5 @@ listed under both patterns, and a request needs two lookups.
 Writing the fix showed a second path. If the replay finds the real key's tag and payment, the damaged row stayed pending, and was signed again. It now gets 410.
 
 **Tests.** `UpgradeTest.retryOfAPendingKeyWithAFlippedBitIsRefused`, and three cases in `EarlierEntriesTest`.
+
+**Amended** by [a later review](gateway-and-reader-review.md#counters-as-keys): a repeated `PUT` now confirms a key, and ends the refusal of its neighbours.

@@ -35,6 +35,9 @@ The page sufficed for a first version that passed all fault cases of the fake cl
 With real validators and 500/s, freezing the own validator gave a worst p99 of 1.0 s per 2 s. A pause of 8 s refused nothing, and instructions from its end on had a p99 of 0.8 s.
 Those two runs preceded the four additions.
 
+The page then adopted most of these, and added rules that the client follows too. Three differences remain. The latency is measured from an envelope's first copy, because otherwise a timeout below the true latency
+never grows. New instructions, but not resends, may use an avoided link after 500 ms. And the client returns to its own validator when its avoidance, which doubles, has ended.
+
 Removing single checks from the code showed that rule 4 had no test. Its new test then failed: the distrust began only once nothing could be sent, so every link first took one request on its old credit.
 
 ## Readers

@@ -2,6 +2,7 @@
 import { ClientError } from "../errors.js";
 
 const TIMELY_MILLIS = 1_000;
+const OVERLOAD_TIMELY_MILLIS = 600;
 const MAX_WAIT_MILLIS = 30_000;
 
 export interface WaitingInstruction {
@@ -46,7 +47,7 @@ export class AdmissionQueue {
 
   refuseOverdue(nowMillis: number, isOverloaded: boolean, getCause: () => Error | undefined): void {
     for (const instruction of this.timely) {
-      if (nowMillis - instruction.arrivalMillis < TIMELY_MILLIS) {
+      if (nowMillis - instruction.arrivalMillis < (isOverloaded ? OVERLOAD_TIMELY_MILLIS : TIMELY_MILLIS)) {
         break;
       }
       this.timely.delete(instruction);
@@ -60,7 +61,7 @@ export class AdmissionQueue {
       error ??= isOverloaded
         ? new ClientError(
             "OVERLOADED",
-            `the cluster is overloaded, and had no room within timeoutMillis=${TIMELY_MILLIS}`,
+            `the cluster is overloaded, and had no room within timeoutMillis=${OVERLOAD_TIMELY_MILLIS}`,
           )
         : new ClientError("UNAVAILABLE", `no validator granted credit within timeoutMillis=${MAX_WAIT_MILLIS}`, {
             cause: getCause(),

@@ -3,6 +3,7 @@ import { RateWindow } from "./rate-window.js";
 import type { Supply } from "./route.js";
 
 const MIN_REQUEST_COST = 2048;
+const MIN_SURGE_COST = 4096;
 const MEAN_WINDOW_MILLIS = 20_000;
 const OVERLOAD_MILLIS = 2_000;
 /** Long enough to have asked every link, so that one offer of credit refutes a liar's claim. */
@@ -10,8 +11,6 @@ const OVERLOAD_WAIT_MILLIS = 700;
 /** The promised latency: a backlog of more receipts than this, and older than this, is excessive. */
 const MAX_BACKLOG_MILLIS = 3_000;
 const EXCESS_MILLIS = 3_500;
-/** A longer gap between receipts is a pause, which is no evidence of overload. */
-const MAX_COUNTED_GAP_MILLIS = 500;
 const ACCEPTED_RECEIPT_MILLIS = 2_000;
 /** Keeps receipts, and so the limit's own input, from stopping. */
 const MIN_ACCEPTED_COUNT = 4;
@@ -19,10 +18,13 @@ const MIN_ACCEPTED_COUNT = 4;
 export class LoadMonitor {
   private readonly arrivalCosts = new RateWindow(MEAN_WINDOW_MILLIS);
   private readonly receiptCounts = new RateWindow(MAX_BACKLOG_MILLIS);
+  private firstArrivalMillis = Infinity;
+  private lastReceipts = { millis: -Infinity, gapMillis: 0 };
   private overloadEndMillis = -Infinity;
-  private excess: { firstBacklogCount: number; durationMillis: number; receiptMillis: number } | undefined;
+  private excess: { firstBacklogCount: number; durationMillis: number } | undefined;
 
   recordArrival(nowMillis: number, cost: number): void {
+    this.firstArrivalMillis = Math.min(this.firstArrivalMillis, nowMillis);
     this.arrivalCosts.addAmount(nowMillis, cost);
   }
 
@@ -34,16 +36,19 @@ export class LoadMonitor {
     isSlow: boolean,
   ): void {
     this.receiptCounts.addAmount(nowMillis, receiptCount);
+    const gapMillis = nowMillis - this.lastReceipts.millis;
+    // A gap that is longer than the previous one is a pause, which is no evidence of overload.
+    const countedMillis = Math.min(gapMillis, this.lastReceipts.gapMillis);
+    this.lastReceipts = { millis: nowMillis, gapMillis };
     if (
       backlog.ageMillis <= MAX_BACKLOG_MILLIS ||
       backlog.count <= this.receiptCounts.computeSum(nowMillis, MAX_BACKLOG_MILLIS)
     ) {
       this.excess = undefined;
     } else if (this.excess === undefined || backlog.count < this.excess.firstBacklogCount) {
-      this.excess = { firstBacklogCount: backlog.count, durationMillis: 0, receiptMillis: nowMillis };
+      this.excess = { firstBacklogCount: backlog.count, durationMillis: 0 };
     } else {
-      this.excess.durationMillis += Math.min(nowMillis - this.excess.receiptMillis, MAX_COUNTED_GAP_MILLIS);
-      this.excess.receiptMillis = nowMillis;
+      this.excess.durationMillis += countedMillis;
       if (this.excess.durationMillis >= (isSlow ? 3 : 1) * EXCESS_MILLIS) {
         this.overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
       }
@@ -54,12 +59,13 @@ export class LoadMonitor {
    * No link has credit for an instruction.
    *
    * @param supplies the links' current statements
+   * @param isRefuted a responsive link that is not late has unused standing credit, or too few links exist
    */
-  recordWait(nowMillis: number, waitMillis: number, supplies: Supply[]): void {
+  recordWait(nowMillis: number, waitMillis: number, supplies: Supply[], isRefuted = false): void {
     const claimCount = supplies.filter((supply) => supply === "OVERLOADED").length;
-    const isClaimed = claimCount >= 2 && 2 * claimCount > supplies.length;
-    // Without a single claim, the wait is that of a pause which has followed the overload.
-    if ((isClaimed && waitMillis >= OVERLOAD_WAIT_MILLIS) || (claimCount > 0 && this.isOverloaded(nowMillis))) {
+    const hasMajority = 2 * claimCount > supplies.filter((supply) => supply !== "LAGGING").length;
+    const hasEvidence = claimCount >= 2 && waitMillis >= OVERLOAD_WAIT_MILLIS && !isRefuted;
+    if (hasMajority && (hasEvidence || this.isOverloaded(nowMillis))) {
       this.overloadEndMillis = nowMillis + OVERLOAD_MILLIS;
     }
   }
@@ -69,8 +75,9 @@ export class LoadMonitor {
   }
 
   isSurge(nowMillis: number): boolean {
-    const meanCost = this.arrivalCosts.computeSum(nowMillis, MEAN_WINDOW_MILLIS) / (MEAN_WINDOW_MILLIS / 1_000);
-    return this.arrivalCosts.computeSum(nowMillis, 1_000) > 2 * meanCost + MIN_REQUEST_COST;
+    const ageMillis = Math.min(Math.max(nowMillis - this.firstArrivalMillis, 1_000), MEAN_WINDOW_MILLIS);
+    const meanCost = this.arrivalCosts.computeSum(nowMillis, MEAN_WINDOW_MILLIS) / (ageMillis / 1_000);
+    return this.arrivalCosts.computeSum(nowMillis, 1_000) > 2 * meanCost + MIN_SURGE_COST;
   }
 
   /** The most instructions that may have a number and no outcome. */

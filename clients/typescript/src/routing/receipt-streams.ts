@@ -20,8 +20,8 @@ export class ReceiptStreams {
     private readonly handleReceipts: (receipts: Receipt[]) => void,
   ) {}
 
-  hasStream(): boolean {
-    return this.streams.size > 0;
+  listLinks(): Link[] {
+    return [...this.streams.keys()];
   }
 
   /** Streams receipts from link too, if necessary in place of the least recently used one. */

@@ -1,8 +1,10 @@
 /** The order in which routes are used, and their replacement: rules 8, 9 and 11 of docs/failover.md. */
 import type { Cluster } from "../cluster/cluster.js";
 import type { LinkPool } from "../cluster/link-pool.js";
+import { computeFaultBound } from "../wire/epoch.js";
 import type { Route } from "./route.js";
 
+const WARM_LINK_COUNT = 7;
 const MIN_AVOIDANCE_MILLIS = 12_000;
 /** The avoidance doubles, because each return to a censor costs a timeout. */
 const MAX_AVOIDANCE_MILLIS = 300_000;
@@ -18,6 +20,8 @@ const AVOIDED_ROUTE_WAIT_MILLIS = 500;
 const MAX_IN_FLIGHT_UNITS = 6;
 /** What a validator gets until it has delivered an envelope. */
 const TRIAL_COST = 16 << 10;
+/** Standing credit is suspect in a shortage. */
+const SHORTAGE_TRIAL_COST = 2 << 10;
 
 interface Suspicion {
   lateMillis: number;
@@ -48,19 +52,30 @@ export class RouteSelector {
     const getLateMillis = (route: Route) =>
       this.isAvoided(route, nowMillis) ? this.getSuspicion(route)!.lateMillis : -Infinity;
     const getDistance = (route: Route) =>
-      route.link.validatorIndex === this.cluster.homeIndex ? -2 : route === this.primary ? -1 : route.roundTripMillis;
+      route.isLagging(nowMillis)
+        ? Number.MAX_VALUE
+        : route.link.validatorIndex === this.cluster.homeIndex
+          ? -2
+          : route === this.primary
+            ? -1
+            : route.roundTripMillis;
     return [...this.routes]
       .filter((route) => route.isReady(nowMillis))
       .sort((left, right) => getLateMillis(left) - getLateMillis(right) || getDistance(left) - getDistance(right));
   }
 
   /** The further cost that may be in flight there, whatever its credit. One that was overtaken gets one instruction. */
-  computeRoom(route: Route): number {
+  computeRoom(route: Route, hasShortage: boolean): number {
+    const trialCost = hasShortage && route.hasStandingCredit() ? SHORTAGE_TRIAL_COST : TRIAL_COST;
     const { validatorIndex } = route.link;
     const hasDelivered =
       this.hasDelivered.get(validatorIndex) ?? (validatorIndex === this.cluster.homeIndex || undefined);
     const maxCost = MAX_IN_FLIGHT_UNITS * this.cluster.committee.parameters.max_unit_bytes;
-    return (hasDelivered === undefined ? TRIAL_COST : hasDelivered ? maxCost : 1) - route.inFlightCost;
+    return (hasDelivered === undefined ? trialCost : hasDelivered ? maxCost : 1) - route.inFlightCost;
+  }
+
+  computeWarmLinkCount(): number {
+    return Math.min(WARM_LINK_COUNT, 2 * computeFaultBound(this.cluster.committee.members.length) + 1);
   }
 
   isAvoided(route: Route, nowMillis: number): boolean {
@@ -74,16 +89,16 @@ export class RouteSelector {
   /**
    * A censor's false credit would make the gateway accept what no validator takes. So an overtaken route comes last of all.
    *
-   * @param waitMillis the age of the oldest instruction without a number
-   * @param blockedMillis the time for which nothing could be sent
+   * @param waitMillis the age of the oldest instruction without a number, unless a resend waits
+   * @param hasTimedOut nothing could be sent, although the other routes have had the time to grant credit
    */
-  selectUsableRoutes(readyRoutes: Route[], nowMillis: number, waitMillis: number, blockedMillis: number): Route[] {
-    const trustedRoutes = readyRoutes.filter((route) => !this.isAvoided(route, nowMillis));
-    if (trustedRoutes.length > 0 && Math.max(waitMillis, blockedMillis) < AVOIDED_ROUTE_WAIT_MILLIS) {
-      return trustedRoutes;
-    }
-    const unprovenRoutes = readyRoutes.filter((route) => !this.isOvertaken(route, nowMillis));
-    return unprovenRoutes.length > 0 && blockedMillis < 2 * AVOIDED_ROUTE_WAIT_MILLIS ? unprovenRoutes : readyRoutes;
+  selectUsableRoutes(readyRoutes: Route[], nowMillis: number, waitMillis: number, hasTimedOut: boolean): Route[] {
+    const isTrusted = (route: Route) => !this.isAvoided(route, nowMillis);
+    const isUnproven = (route: Route) => !this.isOvertaken(route, nowMillis);
+    const filters = hasTimedOut ? [] : waitMillis < AVOIDED_ROUTE_WAIT_MILLIS ? [isTrusted, isUnproven] : [isUnproven];
+    // A route that is not ready counts too, because a near liar answers a status call first.
+    const isUsable = filters.find((filter) => [...this.routes].some(filter));
+    return isUsable === undefined ? readyRoutes : readyRoutes.filter(isUsable);
   }
 
   /** @param sentMillis when the late envelope was sent */

@@ -15,7 +15,8 @@ const MAX_PAUSE_MILLIS = 1_000;
 const UNPROMPTED_RESPONSES_PER_SECOND = 200;
 const MAX_EXPECTED_RESPONSES = 16_384;
 
-export type Supply = "STANDING" | "SCARCE" | "OVERLOADED";
+const SUPPLIES = ["STANDING", "SCARCE", "OVERLOADED", "LAGGING"] as const;
+export type Supply = (typeof SUPPLIES)[number];
 
 export interface RouteListener {
   /** Its status or credit has changed. */
@@ -83,6 +84,10 @@ export class Route {
 
   hasStandingCredit(): boolean {
     return this.supply === "STANDING";
+  }
+
+  isLagging(nowMillis: number): boolean {
+    return this.getStatement(nowMillis) === "LAGGING";
   }
 
   /** A grant holds for one request. */
@@ -163,7 +168,7 @@ export class Route {
     if (credit !== null) {
       const nowMillis = this.cluster.clock.getMillis();
       this.limit = Number(credit.limit);
-      this.supply = credit.supply === "STANDING" || credit.supply === "OVERLOADED" ? credit.supply : "SCARCE";
+      this.supply = SUPPLIES.find((supply) => supply === credit.supply) ?? "SCARCE";
       this.creditMillis = nowMillis;
       if (this.limit > this.sentCost) {
         this.grantDelayMillis = nowMillis - (this.requestMillis ?? nowMillis);

@@ -5,7 +5,6 @@ import { type Link, LinkPool } from "../cluster/link-pool.js";
 import type { ClientError } from "../errors.js";
 import { AdmissionQueue, type WaitingInstruction } from "../gateway/admission-queue.js";
 import type { Envelope, Outbox } from "../gateway/outbox.js";
-import { computeFaultBound } from "../wire/epoch.js";
 import type { Receipt } from "../wire/receipt.js";
 import { LoadMonitor } from "./load-monitor.js";
 import { ReceiptStreams } from "./receipt-streams.js";
@@ -17,7 +16,6 @@ import { TimeoutEstimator } from "./timeout-estimator.js";
 
 /** While an instruction is open, deadlines are checked this often. */
 const TICK_MILLIS = 50;
-const WARM_LINK_COUNT = 7;
 const INSTRUCTIONS_PER_FURTHER_LINK = 100;
 /** Every link costs a validator a connection, and this process a status call per failover. */
 const MAX_LINK_COUNT = 24;
@@ -102,17 +100,18 @@ export class Router implements RouteListener {
   }
 
   private computeLinkCount(): number {
-    const { committee, clock } = this.cluster;
-    const furtherCount = Math.floor(this.load.getReceiptsPerSecond(clock.getMillis()) / INSTRUCTIONS_PER_FURTHER_LINK);
-    return Math.min(
-      Math.min(WARM_LINK_COUNT, 2 * computeFaultBound(committee.members.length) + 1) + furtherCount,
-      MAX_LINK_COUNT,
-    );
+    const receiptsPerSecond = this.load.getReceiptsPerSecond(this.cluster.clock.getMillis());
+    const furtherCount = Math.floor(receiptsPerSecond / INSTRUCTIONS_PER_FURTHER_LINK);
+    return Math.min(this.selector.computeWarmLinkCount() + furtherCount, MAX_LINK_COUNT);
   }
 
   private computeOpenIntervalMillis(): number {
     const nowMillis = this.cluster.clock.getMillis();
-    const isBlocked = this.sender.getBlockedMillis(nowMillis) >= HEDGE_MILLIS && !this.load.isOverloaded(nowMillis);
+    const waitMillis = Math.max(
+      this.sender.getBlockedMillis(nowMillis),
+      nowMillis - this.admission.findOldestArrivalMillis(),
+    );
+    const isBlocked = waitMillis >= HEDGE_MILLIS && !this.load.isOverloaded(nowMillis);
     const hasRoute = this.selector
       .listReadyRoutes(nowMillis)
       .some((route) => !this.selector.isAvoided(route, nowMillis));
@@ -164,7 +163,11 @@ export class Router implements RouteListener {
     this.admission.refuseOverdue(nowMillis, this.load.isOverloaded(nowMillis), () => this.pool.getLastError());
     const readyRoutes = this.selector.listReadyRoutes(nowMillis);
     this.sender.sendEnvelopes(readyRoutes, nowMillis);
-    if (!this.receiptStreams.hasStream() && readyRoutes[0] !== undefined) {
+    const watchedLinks = this.receiptStreams.listLinks();
+    const hasStream = [...this.selector.routes].some(
+      (route) => watchedLinks.includes(route.link) && !route.isLagging(nowMillis),
+    );
+    if (!hasStream && readyRoutes[0] !== undefined) {
       this.receiptStreams.watchLink(readyRoutes[0].link);
     }
     if (this.admission.getWaitingCount() + this.client.describeAccepted().count > 0) {

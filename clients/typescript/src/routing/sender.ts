@@ -13,15 +13,18 @@ const MAX_REQUEST_COST = 1 << 20;
 const MAX_REQUEST_ENVELOPES = 1024;
 /** After each such wait, twice as many links are asked. */
 export const HEDGE_MILLIS = 100;
-const OVERLOAD_HEDGE_MILLIS = 300;
+const OVERLOAD_HEDGE_MILLIS = 200;
 const COST_PER_FURTHER_REQUEST = 16 << 10;
 /** A slower grant shows a shortage, in which overdue instructions would delay timely ones. It is also half a grant's lifetime. */
 const QUICK_GRANT_MILLIS = 500;
+const MAX_LINK_WAIT_MILLIS = 2_000;
 const CREDIT_DISTRUST_MILLIS = 1_000;
 
 export class Sender {
   nextRequestMillis = -Infinity;
   private blockedSinceMillis: number | undefined;
+  /** The creditMillis of the credit against which instructions were last numbered. */
+  private readonly admittedMillis = new WeakMap<Route, number>();
   private distrustEndMillis = -Infinity;
 
   constructor(
@@ -48,17 +51,21 @@ export class Sender {
   }
 
   sendEnvelopes(readyRoutes: Route[], nowMillis: number): void {
-    const waitMillis = nowMillis - this.admission.findOldestArrivalMillis();
-    const routes = this.selector.selectUsableRoutes(
-      readyRoutes,
-      nowMillis,
-      waitMillis,
-      this.getBlockedMillis(nowMillis),
-    );
+    // A censor with unlimited credit would otherwise take every resend before an honest validator has granted any.
+    const waitMillis = this.sentEnvelopes.dueCost > 0 ? 0 : nowMillis - this.admission.findOldestArrivalMillis();
+    const grantTimeoutMillis = (this.load.isOverloaded(nowMillis) ? 4 : 1) * this.computeTimeoutMillis(nowMillis);
+    // A status call and a request precede a grant. The bound keeps a liar's slow status from delaying the fallback.
+    const roundTripsMillis = 2 * Math.max(0, ...[...this.selector.routes].map((route) => route.roundTripMillis));
+    const hasTimedOut =
+      this.getBlockedMillis(nowMillis) >= grantTimeoutMillis + Math.min(roundTripsMillis, grantTimeoutMillis);
+    const routes = this.selector.selectUsableRoutes(readyRoutes, nowMillis, waitMillis, hasTimedOut);
     const isOutOfCredit = (route: Route) =>
       route.getCredit(nowMillis) === 0 &&
       (route.getStatement(nowMillis) === "OVERLOADED" || this.load.isSurge(nowMillis));
-    if (this.computeWaitingCost(nowMillis) > 0 && routes.some(isOutOfCredit)) {
+    const [primary] = routes;
+    if (primary !== undefined && this.hasFreshStandingCredit(primary, nowMillis)) {
+      this.distrustEndMillis = -Infinity;
+    } else if (this.computeWaitingCost(nowMillis) > 0 && routes.some(isOutOfCredit)) {
       this.distrustEndMillis = nowMillis + CREDIT_DISTRUST_MILLIS;
     }
     const mayRequest = nowMillis >= this.nextRequestMillis;
@@ -96,17 +103,36 @@ export class Sender {
     return Math.min(this.load.computeAcceptedLimit(nowMillis) - count, freeSequenceCount);
   }
 
+  private suspectsOverload(nowMillis: number): boolean {
+    return nowMillis < this.distrustEndMillis || this.load.isOverloaded(nowMillis);
+  }
+
+  private hasFreshStandingCredit(route: Route, nowMillis: number): boolean {
+    return (
+      route.hasStandingCredit() &&
+      route.getCredit(nowMillis) > 0 &&
+      nowMillis - route.creditMillis <= CREDIT_DISTRUST_MILLIS
+    );
+  }
+
+  private computeRoom(route: Route, nowMillis: number): number {
+    return this.selector.computeRoom(route, this.load.isOverloaded(nowMillis) || this.load.isSurge(nowMillis));
+  }
+
   private computeUsableCredit(route: Route, nowMillis: number): number {
     const credit = route.getCredit(nowMillis);
     // An overload reaches all validators at once, and they withdraw standing credit only in a reply.
-    const isDistrusted = nowMillis < this.distrustEndMillis && nowMillis - route.creditMillis > CREDIT_DISTRUST_MILLIS;
-    return isDistrusted && credit < Infinity ? 0 : Math.min(credit, this.selector.computeRoom(route), MAX_REQUEST_COST);
+    const isDistrusted = this.suspectsOverload(nowMillis) && nowMillis - route.creditMillis > CREDIT_DISTRUST_MILLIS;
+    return isDistrusted && credit < Infinity
+      ? 0
+      : Math.min(credit, this.computeRoom(route, nowMillis), MAX_REQUEST_COST);
   }
 
   /** A grant waits for the records that were numbered against it. */
   private isHoldingGrant(route: Route, nowMillis: number): boolean {
     return (
       route.hasGrant(nowMillis) &&
+      this.admittedMillis.get(route) === route.creditMillis &&
       this.outbox.isSavingSince(route.creditMillis) &&
       nowMillis - route.creditMillis < QUICK_GRANT_MILLIS
     );
@@ -119,7 +145,11 @@ export class Sender {
       return false;
     }
     const includesOverdue = route.hasStandingCredit() || route.grantDelayMillis <= QUICK_GRANT_MILLIS;
-    const freeCredit = credit - this.computeAcceptedCost() - this.outbox.savingCost;
+    const heldCredit = [...this.selector.routes]
+      .filter((other) => this.isHoldingGrant(other, nowMillis))
+      .reduce((sum, other) => sum + this.computeUsableCredit(other, nowMillis), 0);
+    const freeCredit = credit - Math.max(0, this.computeAcceptedCost() + this.outbox.savingCost - heldCredit);
+    this.admittedMillis.set(route, route.creditMillis);
     this.admission.acceptInstructions(freeCredit, this.computeAdmissibleCount(nowMillis), includesOverdue);
     if (this.isHoldingGrant(route, nowMillis)) {
       return false;
@@ -136,10 +166,11 @@ export class Sender {
     if (envelopes.length > 0) {
       // What already fills a batch gains nothing from the interval between requests, which would leave capacity unused.
       const waitingCost = this.computeWaitingCost(nowMillis);
-      const asksAgain = waitingCost >= COST_PER_FURTHER_REQUEST && credit <= 0 && this.selector.computeRoom(route) > 0;
+      const asksAgain =
+        waitingCost >= COST_PER_FURTHER_REQUEST && credit <= 0 && this.computeRoom(route, nowMillis) > 0;
       const requestedCost = asksAgain ? this.load.computeRequestCost(nowMillis, waitingCost) : 0;
       route.sendRequest(envelopes, requestedCost, asksAgain && this.computeAcceptedCost() > 0);
-      if (dueEnvelopes.length > 0 || !this.receiptStreams.hasStream()) {
+      if (dueEnvelopes.length > 0) {
         this.receiptStreams.watchLink(route.link);
       }
     }
@@ -149,14 +180,21 @@ export class Sender {
   /** Returns true if it has sent a request. */
   private requestCredit(routes: Route[], waitingCost: number, nowMillis: number): boolean {
     const lackingRoutes = routes.filter(
-      (route) => this.selector.computeRoom(route) > 0 && this.computeUsableCredit(route, nowMillis) <= 0,
+      (route) => this.computeRoom(route, nowMillis) > 0 && this.computeUsableCredit(route, nowMillis) <= 0,
     );
     const statements = [...this.selector.routes]
       .filter((route) => !this.selector.isOvertaken(route, nowMillis))
       .flatMap((route) => route.getStatement(nowMillis) ?? []);
     if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
       const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);
-      this.load.recordWait(nowMillis, nowMillis - oldestMillis, statements);
+      const isRefuted = routes.some(
+        (route) => !this.selector.isAvoided(route, nowMillis) && this.hasFreshStandingCredit(route, nowMillis),
+      );
+      // The first few links may all be liars'. Further ones open while instructions wait.
+      const lacksLinks =
+        this.selector.routes.size < this.selector.computeWarmLinkCount() &&
+        nowMillis - oldestMillis < MAX_LINK_WAIT_MILLIS;
+      this.load.recordWait(nowMillis, nowMillis - oldestMillis, statements, isRefuted || lacksLinks);
     }
     const requestedCost = this.load.computeRequestCost(nowMillis, waitingCost);
     const askedRoutes = this.selectAskedRoutes(lackingRoutes, waitingCost, nowMillis);
@@ -166,8 +204,9 @@ export class Sender {
 
   private selectAskedRoutes(routes: Route[], waitingCost: number, nowMillis: number): Route[] {
     const isOverloaded = this.load.isOverloaded(nowMillis);
+    const isSuspected = this.suspectsOverload(nowMillis);
     const waitMillis = nowMillis - Math.min(this.blockedSinceMillis!, this.admission.findOldestArrivalMillis());
-    const hedgeCount = Math.floor(waitMillis / (isOverloaded ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS));
+    const hedgeCount = Math.floor(waitMillis / (isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS));
     const targetCount =
       hedgeCount === 0 ? 1 : (isOverloaded ? 2 : 2 ** hedgeCount) + Math.floor(waitingCost / COST_PER_FURTHER_REQUEST);
     // A request that a liar has left open for long must not prevent another.
@@ -178,7 +217,7 @@ export class Sender {
     const askedRoutes: Route[] = [];
     while (openCount + askedRoutes.length < targetCount && candidates.length > 0) {
       const route =
-        isOverloaded && candidates[0] !== routes[0] ? this.cluster.selectRandom(candidates)! : candidates[0]!;
+        isSuspected && candidates[0] !== routes[0] ? this.cluster.selectRandom(candidates)! : candidates[0]!;
       askedRoutes.push(...candidates.splice(candidates.indexOf(route), 1));
     }
     return askedRoutes;

@@ -276,3 +276,25 @@ test("uses no grant that has expired while the event loop was blocked", async (c
   home.credit.setSupply("SCARCE", 100_000);
   assert.equal((await cluster.waitForResult(outcome)).status, "final");
 });
+
+test("waits for a slow grant, although a late censor would take the resend at once", async (context) => {
+  const cluster = new FakeCluster(context);
+  for (const validator of cluster.validators.slice(1)) {
+    validator.credit.setSupply("SCARCE", 1_000_000);
+    validator.roundTripMillis = 1_200;
+  }
+  cluster.validators[0]!.credit.setSupply(undefined);
+  cluster.validators[0]!.setFaults({ isCensoring: true });
+  const gateway = await cluster.openGateway();
+  await cluster.clock.advanceTime(22_000);
+  await offerLoad(cluster, gateway, 1, 1);
+  assert.equal(cluster.validators[0]!.receivedContents.length, 1);
+});
+
+test("leaves a validator that states LAGGING, also for its receipts", async (context) => {
+  const { cluster, gateway } = await openWarmGateway(context, 4);
+  cluster.validators[0]!.credit.setSupply("LAGGING");
+  await offerLoad(cluster, gateway, 1, 1);
+  cluster.validators[0]!.setFaults({ isWithholding: true });
+  assert.ok(getMaxLatency(await offerLoad(cluster, gateway, 5, 1)) < 400);
+});

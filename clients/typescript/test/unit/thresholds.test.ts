@@ -30,6 +30,7 @@ test("an error needs f + 1 validators, a quorum or all, and a repeated or foreig
 test("an overload needs a wait, two claims, and more claims than other statements", () => {
   const cases: [waitMillis: number, supplies: Supply[], isOverloaded: boolean][] = [
     [700, ["OVERLOADED", "OVERLOADED", "SCARCE"], true],
+    [700, ["OVERLOADED", "OVERLOADED", "LAGGING", "LAGGING"], true],
     [699, ["OVERLOADED", "OVERLOADED"], false],
     [700, ["OVERLOADED"], false],
     [700, ["OVERLOADED", "OVERLOADED", "SCARCE", "STANDING"], false],

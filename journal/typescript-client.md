@@ -38,6 +38,9 @@ Those two runs preceded the four additions.
 The page then adopted most of these, and added rules that the client follows too. Three differences remain. The latency is measured from an envelope's first copy, because otherwise a timeout below the true latency
 never grows. New instructions, but not resends, may use an avoided link after 500 ms. And the client returns to its own validator when its avoidance, which doubles, has ended.
 
+At 1,000/s of 8 KB, alternating twice, the revised rules kept about 400/s and cut the settled p99 from 1.3 to 0.9 s. Their tests found two more defects. A near censor answered the status call first, was then the only
+ready link, and took nine copies of one envelope. And at a start, the first two links could both be liars that claim an overload; the gateway now waits for its warm links, for up to 2 s.
+
 Removing single checks from the code showed that rule 4 had no test. Its new test then failed: the distrust began only once nothing could be sent, so every link first took one request on its old credit.
 
 ## Readers

@@ -1,7 +1,7 @@
 # Independent test of credit, sealing and the readers at the durable gateway
 
 A model that had written none of the code tested processes as a user, and compared every recorded reply with the order. The aim was a key paid twice, a
-contradicted answer, a lost payment, a refused payment that became final, or a wrong page. None was found. All runs had four validators on four cores
+contradicted answer, a lost payment, a refused payment that became final, or a wrong page. Only one stale page was found. All runs had four validators on four cores
 of a busy machine, so they give no latencies. Verdicts are model-labelled.
 
 ## Counters as keys
@@ -27,6 +27,12 @@ Each digit has up to four neighbours, so `pay-2703` still refused `pay-6703`, an
 
 If a damaged row has become another real key, that key's `PUT` takes over the row's entry, and the original key pays anew: two keys, two equal entries. That count fails only if the other key has a row
 too, so such a key is never confirmed. A caller that only polls with `GET` still gets the 422.
+
+## A stale `key_unavailable`
+
+Fourteen consumers with random cursors read an inbox of 27 MB through `reader serve`, and a missing key was then added. From 8 s later on, pages that began before its entries still
+ended with `key_unavailable`, because only a request at an undecided entry read the keyring again. No cursor passed them, but a consumer that gives such entries up would have dropped readable payments.
+Once the retry is due, such a page now ends before them. The same run then had no error in 7,295 pages. Opening a stream for every earlier cursor instead would have read the whole window again every 2 s.
 
 ## Found by reading
 

@@ -110,7 +110,7 @@ final class Feed implements AutoCloseable {
                 waitNanos = isFilling ? fillDeadlineNanos - nowNanos : 0;
             }
             if (waitNanos <= 0) {
-                return window.createPage(cursor, maxLineCount);
+                return window.createPage(cursor, maxLineCount, isKeyRetryDue());
             }
             TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
         }

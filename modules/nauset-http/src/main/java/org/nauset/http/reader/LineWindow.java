@@ -80,8 +80,10 @@ final class LineWindow {
     /**
      * Requires that fromCursor is not below the window. No decided line follows an undecided one, so a consumer that follows the next
      * cursor neither skips an undecided entry nor gets a decided one twice.
+     *
+     * @param isKeyRetryDue whether an undecided line may have its key by now, so that only the next request may decide it
      */
-    Page createPage(long fromCursor, int maxLineCount) {
+    Page createPage(long fromCursor, int maxLineCount, boolean isKeyRetryDue) {
         List<EncodedLine> lines = new ArrayList<>();
         long nextCursor = fromCursor;
         long sizeBytes = 0;
@@ -94,6 +96,8 @@ final class LineWindow {
                     break;
                 }
                 nextCursor++;
+            } else if (isKeyRetryDue && nextCursor > fromCursor) {
+                break;
             }
             lines.add(line);
             sizeBytes += line.json().getLength();

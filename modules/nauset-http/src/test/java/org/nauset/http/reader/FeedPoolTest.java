@@ -140,6 +140,18 @@ class FeedPoolTest {
     }
 
     @Test
+    void pageThatStartsEarlierOmitsALineWhoseKeyMayHaveBeenInstalled() throws Exception {
+        pool = createPool(new FeedLimits(2, TIMEOUT, TIMEOUT, Duration.ZERO, TIMEOUT));
+        streams.endCursor = 14;
+        streams.undecidedCursors.add(12L);
+        readPage(10, 1);
+        streams.undecidedCursors.clear();
+
+        assertThat(listCursors(readPage(10, 100))).containsExactly(10L, 11L);
+        assertThat(readPage(12, 100).nextCursor()).isEqualTo(14);
+    }
+
+    @Test
     void streamWithoutProgressGivesItsCauseInPlaceOfAnEmptyPage() {
         pool = createPool(new FeedLimits(2, Duration.ofMillis(20), TIMEOUT, TIMEOUT, TIMEOUT));
         streams.lastError = new ClientException(ErrorCode.UNAVAILABLE, "connection refused");

@@ -124,13 +124,16 @@ class ReaderServiceTest {
         keyring = Keyring.openOrCreate(keyDirectory.resolve("reader"));
         startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
 
-        JsonNode undecided = readJson("/v1/inbox?from_ordinal=0", 200);
-        assertThat(undecided.findValuesAsText("status")).containsExactly("valid", "key_unavailable");
-        assertThat(undecided.at("/entries/1/payload_base64").isNull()).isTrue();
+        // Whether a longer page from ordinal 0 includes the undecided entry depends on the entry's age.
+        assertThat(readJson("/v1/inbox?from_ordinal=0&limit=1", 200).findValuesAsText("status"))
+                .containsExactly("valid");
+        JsonNode undecided = readJson("/v1/inbox?from_ordinal=1", 200);
+        assertThat(undecided.findValuesAsText("status")).containsExactly("key_unavailable");
+        assertThat(undecided.at("/entries/0/payload_base64").isNull()).isTrue();
         assertThat(undecided.get("next_ordinal").asInt()).isEqualTo(1);
-        assertThat(undecided.get("watermark")).isEqualTo(undecided.at("/entries/1/timestamp"));
+        assertThat(undecided.get("watermark")).isEqualTo(undecided.at("/entries/0/timestamp"));
         assertMatchesSchema(undecided, "InboxPage");
-        assertMatchesSchema(undecided.at("/entries/1"), "InboxEntry");
+        assertMatchesSchema(undecided.at("/entries/0"), "InboxEntry");
 
         Files.createLink(
                 keyring.getKeyFile(publication.publicKey()), sourceKeyring.getKeyFile(publication.publicKey()));

@@ -55,6 +55,9 @@ Simulated as above at 6,000/s, spread at random in portions of 6 kB, for 6 s:
 Without a cap, the first build forwarded at most 1 kB/s per validator at the standard load. At three times the capacity it forwarded 1% of the load, with a median of 40 timeouts
 per validator, because the proxies' units were full. Nothing is forwarded now while units are half full on average.
 
+The later builds have not run on hosts. `scenarios/scaled/heavy-member.json` ran twice on a saturated machine, so its latencies mean little. In the second run two of three examined
+validators estimated their 625 kB/s within 3%, and one at half of it. The busy one forwarded 826 kB, and the history check passed.
+
 ## Wrong guesses and failures
 
 - **A quantile of the peers' delays was taken for the drain time.** An uplink that serves peers in turn made the estimate 1.7 to 1.9 times too high, and a forwarded flood then saturated
@@ -73,6 +76,8 @@ per validator, because the proxies' units were full. Nothing is forwarded now wh
 | A forged envelope | One batch of signature checks per proxy and epoch. |
 | Envelopes that a block would skip, from a lying gateway | They are not forwarded, and no proxy is suspended for them. |
 | A flood of valid envelopes | It competes like a heavy member, for spare uplink only, and within the proxy's limits per unit and second. |
+
+Simulated with 64 validators on 1 Gbit/s at 2,000/s, 21 liars with `abuse_forwarding` made each honest validator send 44 MB/s, with a p99 of 414 ms.
 
 **Open.** That flood takes f of f + 1 shares of the spare uplink. With three such liars among ten validators on 2.4 MB/s, evenly loaded members had at most 1.0 s. A heavy member was above its
 share, and had 5.9 s with the first estimator. Nothing distinguishes such a liar from a heavy member.

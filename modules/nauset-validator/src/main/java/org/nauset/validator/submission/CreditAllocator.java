@@ -50,8 +50,11 @@ public final class CreditAllocator {
     /** Each unit makes room for the members within their share, so one that waits for this long exceeds it. The onset delays all for less. */
     private static final long EXCESS_WAIT_MILLIS = 1000;
 
+    /** Added per unit of relative rate below MAX_LIGHT_RELATIVE_RATE, because such a member waits for the backlog of others. */
+    private static final long LIGHT_WAIT_MILLIS = 10_000;
+
     /** Late event loops hide the demand, so each member above this relative rate counts as their cause. */
-    private static final double MAX_LIGHT_RELATIVE_RATE = 0.5;
+    private static final double MAX_LIGHT_RELATIVE_RATE = 0.8;
 
     private final Clock clock;
     private final int ownIndex;
@@ -222,7 +225,8 @@ public final class CreditAllocator {
         for (MemberCredit member : members) {
             member.waitStartMillis =
                     member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
-            if (member.waitStartMillis <= nowMillis - EXCESS_WAIT_MILLIS
+            long maxWaitMillis = EXCESS_WAIT_MILLIS + (long) (LIGHT_WAIT_MILLIS * Math.max(0, MAX_LIGHT_RELATIVE_RATE - member.relativeRate));
+            if (member.waitStartMillis <= nowMillis - maxWaitMillis
                     || (isLoopLate && member.relativeRate > MAX_LIGHT_RELATIVE_RATE)) {
                 member.excessEndMillis = nowMillis + SHORTAGE_MILLIS;
             }

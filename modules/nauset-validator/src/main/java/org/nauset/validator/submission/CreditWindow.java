@@ -35,6 +35,9 @@ final class CreditWindow {
     /** At the usual load the window is this much larger, so that a failover or slow rounds do not fill it. */
     private static final double USUAL_FACTOR = 8;
 
+    /** What a validator takes before it knows any rate. A cold process with a quarter of a core needs a few seconds for it. */
+    private static final int MAX_IDLE_WINDOW_COST = 4 * MAX_BASE_COST;
+
     /** In a surge the final rate lags behind the load, and an overload must still fill the window soon. */
     private static final double SURGE_FACTOR = 1.7;
 
@@ -150,7 +153,7 @@ final class CreditWindow {
 
     double computeWindowCost() {
         return switch (state) {
-            case USUAL -> USUAL_FACTOR * computeOverloadWindowCost();
+            case USUAL -> Math.min(USUAL_FACTOR * computeOverloadWindowCost(), MAX_IDLE_WINDOW_COST + USUAL_FACTOR * computeRateCost());
             case SURGE -> computeSurgeWindowCost();
             case OVERLOAD ->
                 Math.max(
@@ -165,8 +168,11 @@ final class CreditWindow {
 
     /** A validator without traffic of its own gets the mean validator's window, because gateways may fail over to it. */
     private double computeOverloadWindowCost() {
-        return getBaseCost() * (isUplinkFull() ? 1 : BASE_FACTOR)
-                + WINDOW_MILLIS * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
+        return getBaseCost() * (isUplinkFull() ? 1 : BASE_FACTOR) + computeRateCost();
+    }
+
+    private double computeRateCost() {
+        return WINDOW_MILLIS * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
     }
 
     /** What both limits leave, if they are multiplied by limitFactor. The merge delay is no backlog, so it raises them. */

@@ -212,7 +212,9 @@ final class CreditAllocatorTest {
         assertThat(stream.getSupply()).isEqualTo(Supply.OVERLOADED);
         assertThat(allocator.isMemberOverloaded(1)).isTrue();
         assertThat(allocator.isMemberOverloaded(2)).isFalse();
-        runRounds(1000, 10 * USUAL_ROUND_COUNT);
+        runRounds(5000, 10 * USUAL_ROUND_COUNT);
+        assertThat(light.getSupply()).isEqualTo(Supply.SCARCE);
+        runRounds(4000, 10 * USUAL_ROUND_COUNT);
         assertThat(light.getSupply()).isEqualTo(Supply.OVERLOADED);
     }
 
@@ -312,6 +314,11 @@ final class CreditAllocatorTest {
 
         assertThat(allocator.getStatistics().windowCost()).isLessThan(windowCost / 2);
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
+    }
+
+    @Test
+    void takesUnderOneMegabyteBeforeItKnowsAnyRate() {
+        assertThat(allocator.getStatistics().windowCost()).isLessThan(1_000_000);
     }
 
     /** Also beyond the headroom of light members. */

@@ -185,3 +185,44 @@ Wrong guesses:
 - Halving the least standing credit did not shorten the onset of `cpu-saturation`: 3.9 and 6.9 s before, 4.5 and 5.4 s after. Neither did granting nothing while an event loop's probe is pending.
 - A window of 1.4 s did not raise the rate of `slow-disk`: 3,536 to 3,440/s.
 - Sending no probe away from a link that states `SCARCE` saved 2 points of duplicates, but would let a liar hold an envelope for ever.
+
+### Results
+
+| Model, 40 s from the onset: worst window in s; lowest rate in 1,000/s | The client of 0.3.0 | Credit |
+|---|---|---|
+| Jump to 3×, three seeds with credit | 14.4; 232 | 1.9; 244 to 250 |
+| Burst to 1.2× | 5.2; 253 | 1.9; 218 |
+| 1.2×, Zipf | 3.6; 181 | 2.0; 180, and with `submit` 3.05; 179 |
+| 3×, Zipf | over 30; 183 | 2.1; 199 |
+| 3×, uniform | 10.2; 173 | 2.2; 199 |
+| Pause of 6 of 16 for 5 s | 8.4 | 6.9 |
+| Slow onset of lies | 7.6 | 6.0 |
+| Mixed lies on `global` | 2.9 | 3.1 |
+| Slow rounds | 1.7 | 2.0 without duplicate skipping |
+
+No member within its share was refused in these. With half of the heavy members ignoring credit, those got 52% of the heavy members' receipts, but the worst window of all members was 23 s.
+
+Real processes had one run each, on ten cores of a machine with a load average of 60 to 130, at different commits. They were not alternated with 0.3.0, whose figures are above.
+
+| Scenario | p99 in s; worst window; final/s | |
+|---|---|---|
+| `link-limit` | 2.4; 2.5; 2,243 | |
+| `slow-disk` | 2.7; 2.8; 3,536 | Before the second base cost |
+| `cpu-saturation`, four runs | 3.1 to 5.6; 3.9 to 6.9; 7,327 to 11,851 | Nearly every second after the first five had a p99 under 2.5 s |
+| `cpu-jump` | 4.9; 8.5; 5,654 | Load average 120 |
+| `cold-overload` | 32; 32; 1,400 | Load average 120. 50,000 instructions were accepted before any rate was known; that window is now a quarter |
+| `cpu-shortage` | 9.5; 10.1; 2,986 | Nothing refused. About 700/s were final during the shortage, and the p99 was 0.3 s two seconds after it |
+
+No instruction was unfinished. `checks/promises/run fairness` passed three of five seeds on that machine, and a sixth run ended in an error of its checkpoint script. In the other two, the light member was refused.
+The smaller cold window and a longer wait before a light member is told of an overload followed from that.
+
+### What remains now
+
+1. **The onset when CPU is short.** Standing credit lets each slow gateway send about ten single requests. They wait in socket buffers for 3 to 5 s, and timeouts add resends. Pushing the withdrawal
+   of standing credit to all streams is untried.
+2. **An overload from a cold start.** For 8 s a validator cannot tell it from the backlog of its start, so overdue instructions are admitted late. Admitting them only while timely ones are served is untried.
+3. **Overload together with censors** that grant without limit: 16 s at the onset, then 2.8 s, and members within their share are refused.
+4. **The backlog of a power loss** takes 11.8 s in the model, against a limit of 11 s. The onset of lies on slow rounds still misses 3 s.
+5. **`submit` and the durable gateway** accept the first second of an overload.
+6. **Several model tests are at their limits** (duplicates in slow rounds, the cold start), and any change moves them by about 10%. They need means over seeds.
+7. `OverloadDetector` counts duplicates as load. Final entries would not, but they show a narrow link's overload late.

@@ -167,7 +167,7 @@ A synchronous call must decide before the gateway can know of an overload. So `s
 | Overdue after 600 ms under overload | The same | 4.0 | 3.5 |
 | 0.6 of the window while the uplink is full | The same | 3.5; 2,335/s | 2.5; 2,243/s |
 
-On 64 hosts, the first version (`54ea7e79`) took 600,000/s with 224,000/s final and a worst window of 3.27 s; members within their share lost 0.05%. A pause of 5 s refused nothing. It showed four faults:
+On 64 hosts, the first version (`54ea7e79`) took 600,000/s with 224,000/s final and a worst window of 3.27 s; members within their share lost 0.04%. A pause of 5 s refused nothing. It showed four faults:
 
 | Observation | Cause | Change |
 |---|---|---|
@@ -198,7 +198,6 @@ Wrong guesses:
 | Pause of 6 of 16 for 5 s | 8.4 | 6.9 |
 | Slow onset of lies | 7.6 | 6.0 |
 | Mixed lies on `global` | 2.9 | 3.1 |
-| Slow rounds | 1.7 | 2.0 without duplicate skipping |
 
 No member within its share was refused in these. With half of the heavy members ignoring credit, those got 52% of the heavy members' receipts, but the worst window of all members was 23 s.
 

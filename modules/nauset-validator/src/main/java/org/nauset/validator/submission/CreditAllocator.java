@@ -225,7 +225,8 @@ public final class CreditAllocator {
         for (MemberCredit member : members) {
             member.waitStartMillis =
                     member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);
-            long maxWaitMillis = EXCESS_WAIT_MILLIS + (long) (LIGHT_WAIT_MILLIS * Math.max(0, MAX_LIGHT_RELATIVE_RATE - member.relativeRate));
+            long maxWaitMillis = EXCESS_WAIT_MILLIS
+                    + (long) (LIGHT_WAIT_MILLIS * Math.max(0, MAX_LIGHT_RELATIVE_RATE - member.relativeRate));
             if (member.waitStartMillis <= nowMillis - maxWaitMillis
                     || (isLoopLate && member.relativeRate > MAX_LIGHT_RELATIVE_RATE)) {
                 member.excessEndMillis = nowMillis + SHORTAGE_MILLIS;

@@ -153,7 +153,10 @@ final class CreditWindow {
 
     double computeWindowCost() {
         return switch (state) {
-            case USUAL -> Math.min(USUAL_FACTOR * computeOverloadWindowCost(), MAX_IDLE_WINDOW_COST + USUAL_FACTOR * computeRateCost());
+            case USUAL ->
+                Math.min(
+                        USUAL_FACTOR * computeOverloadWindowCost(),
+                        MAX_IDLE_WINDOW_COST + USUAL_FACTOR * computeRateCost());
             case SURGE -> computeSurgeWindowCost();
             case OVERLOAD ->
                 Math.max(

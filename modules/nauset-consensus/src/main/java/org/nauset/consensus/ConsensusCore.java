@@ -286,7 +286,6 @@ public final class ConsensusCore implements EpochCore {
             case ForwardedEnvelopes _ -> forwarding.handleEnvelopes(peer, verified.getEnvelopes());
             case PeerStatus status -> {
                 peerHeights.recordStatus(peer, status);
-                acknowledgements.handleStatus(peer);
                 forks.observeKnownForkers(peer, status.knownForkers());
                 statusExchange.handleStatus(peer, status);
             }

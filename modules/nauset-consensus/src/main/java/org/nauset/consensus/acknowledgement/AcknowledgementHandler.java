@@ -1,6 +1,5 @@
 package org.nauset.consensus.acknowledgement;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,9 +30,6 @@ public final class AcknowledgementHandler {
     private static final int MAX_ROUNDS_AHEAD = 24;
     /** A validator that is further behind has missed acknowledgements, and fetches whole rounds from one peer. */
     private static final int MAX_CURRENT_LAG_HEIGHTS = 4;
-
-    /** Three intervals between statuses. A peer that is silent for longer fetches nothing. */
-    private static final long PEER_TIMEOUT_MILLIS = 1500;
 
     /** Acknowledgements travel with the next round's units, or with the one after if they wait for a check. */
     private static final int PRECEDENT_ROUNDS = 2;
@@ -66,11 +62,9 @@ public final class AcknowledgementHandler {
     private final EarlyAcknowledgements earlyItems;
     private final AcknowledgementSender sender;
     private final LinkableUnits linkableUnits;
-    private final LinkBudget linkBudget;
+    private final NeededUnits neededUnits;
     private final SenderWindows windows;
     private final long[] suspicionEndHeights;
-    /** By peer, when its latest status arrived. */
-    private final long[] statusMillis;
     /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
     private BitSet implicitAcknowledgers = new BitSet();
 
@@ -90,9 +84,7 @@ public final class AcknowledgementHandler {
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLightUnit);
-        linkBudget = new LinkBudget(context, graph, linkableUnits, new Evidence());
-        statusMillis = new long[validatorCount];
-        Arrays.fill(statusMillis, Long.MIN_VALUE);
+        neededUnits = new NeededUnits(context, graph, linkableUnits, this::hasPrecedent);
         windows = new SenderWindows(context, history);
         suspicionEndHeights = new long[validatorCount];
     }
@@ -125,13 +117,10 @@ public final class AcknowledgementHandler {
         // A validator that catches up fetches every unit, which is no evidence against creator. A heavy unit can be
         // linked that late.
         boolean isFetched = unit.getArrival().sourcePeer() != creator
-                && (isHeavy || reference.round() > callbacks.getClusterHeight());
+                && reference.round() > callbacks.getClusterHeight();
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
-        if (isHeavy && !state.isDeferred) {
-            linkBudget.recordOwnHeavyUnit(reference.round());
-        }
         linkableUnits.addUnit(state);
         if (size.isSmall()) {
             return false;
@@ -167,10 +156,6 @@ public final class AcknowledgementHandler {
         }
     }
 
-    public void handleStatus(int peer) {
-        statusMillis[peer] = context.getNowMillis();
-    }
-
     public void handlePeerConnected(int peer) {
         sender.repeatItems(peer);
         updateImplicitAcknowledgers();
@@ -191,7 +176,7 @@ public final class AcknowledgementHandler {
             updateImplicitAcknowledgers();
             sender.repeatItemsIfDue();
         }
-        return linkBudget.releaseUnits();
+        return neededUnits.releaseUnits();
     }
 
     /** Call when packets go to every peer anyway. */
@@ -230,6 +215,18 @@ public final class AcknowledgementHandler {
 
     private boolean isSuspected(int creator) {
         return history.getHeight() < suspicionEndHeights[creator];
+    }
+
+    /** True if the creator is not suspected, and one of its last units had a similar size and a quorum. */
+    private boolean hasPrecedent(UnitState state) {
+        UnitReference unit = state.getReference();
+        return !isSuspected(unit.creator())
+                && !state.hasUnknownGateway
+                && LongStream.range(unit.round() - PRECEDENT_ROUNDS, unit.round())
+                        .mapToObj(round -> states.findFirst(round, unit.creator()))
+                        .anyMatch(earlier -> earlier != null
+                                && earlier.hasQuorum
+                                && PRECEDENT_SIZE_FACTOR * earlier.size.getFraction() >= state.size.getFraction());
     }
 
     private void handleItem(int peer, Acknowledgement.Item item) {
@@ -275,6 +272,7 @@ public final class AcknowledgementHandler {
             // Liars may have shown this quorum only here, so peers can still need the own acknowledgement.
             addOwnAcknowledgement(state);
             callbacks.handleQuorum(state.getReference());
+            linkableUnits.releaseUnit(state);
         }
     }
 
@@ -295,33 +293,6 @@ public final class AcknowledgementHandler {
         if (!peers.equals(implicitAcknowledgers)) {
             implicitAcknowledgers = peers;
             states.listValues(0, Long.MAX_VALUE).forEach(this::updateQuorum);
-        }
-    }
-
-    private final class Evidence implements LinkBudget.Evidence {
-        @Override
-        public boolean isWidelyHeld(UnitState state) {
-            long oldestMillis = context.getNowMillis() - PEER_TIMEOUT_MILLIS;
-            for (int peer = state.acknowledgers.nextClearBit(0);
-                    peer < statusMillis.length;
-                    peer = state.acknowledgers.nextClearBit(peer + 1)) {
-                if (statusMillis[peer] >= oldestMillis && !implicitAcknowledgers.get(peer)) {
-                    return false;
-                }
-            }
-            return state.hasQuorum;
-        }
-
-        @Override
-        public boolean hasPrecedent(UnitState state) {
-            UnitReference unit = state.getReference();
-            return !isSuspected(unit.creator())
-                    && !state.hasUnknownGateway
-                    && LongStream.range(unit.round() - PRECEDENT_ROUNDS, unit.round())
-                            .mapToObj(round -> states.findFirst(round, unit.creator()))
-                            .anyMatch(earlier -> earlier != null
-                                    && earlier.hasQuorum
-                                    && PRECEDENT_SIZE_FACTOR * earlier.size.getFraction() >= state.size.getFraction());
         }
     }
 }

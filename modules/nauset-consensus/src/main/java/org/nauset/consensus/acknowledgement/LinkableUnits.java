@@ -1,11 +1,8 @@
 package org.nauset.consensus.acknowledgement;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
@@ -27,9 +24,6 @@ public final class LinkableUnits {
     private final Consumer<AdmittedUnit> listener;
     private final SlotTable<AdmittedUnit> linkableUnits;
     private final SlotTable<WaitingUnit> waitingUnits;
-    /** The deferred units whose parents are linkable. */
-    private final NavigableMap<UnitReference, UnitState> deferredUnits = new TreeMap<>();
-
     private long quorumRound;
 
     /** @param listener receives each unit that is not heavy when it becomes linkable */
@@ -59,11 +53,6 @@ public final class LinkableUnits {
         return waitingUnits.findValue(unit, WaitingUnit::getReference) != null;
     }
 
-    /** A view of the deferred units whose parents are linkable. */
-    Collection<UnitState> getDeferredUnits() {
-        return deferredUnits.values();
-    }
-
     List<WaitingUnit> listWaitingUnits(long round) {
         return waitingUnits.listValues(round, round);
     }
@@ -91,8 +80,12 @@ public final class LinkableUnits {
         retryUnit(state.getReference());
     }
 
-    /** Call when unit is no longer deferred. */
-    void retryUnit(UnitReference unit) {
+    void releaseUnit(UnitState state) {
+        state.isDeferred = false;
+        retryUnit(state.getReference());
+    }
+
+    private void retryUnit(UnitReference unit) {
         Queue<UnitReference> queue = new ArrayDeque<>(List.of(unit));
         while (!queue.isEmpty()) {
             UnitReference reference = queue.remove();
@@ -100,18 +93,14 @@ public final class LinkableUnits {
             if (waiting == null) {
                 continue;
             }
-            boolean isReady = waiting.parents.isEmpty();
-            if ((isReady && !waiting.state.isDeferred) || isSettled(reference)) {
+            if ((waiting.parents.isEmpty() && !waiting.state.isDeferred) || isSettled(reference)) {
                 waitingUnits.removeValue(reference.round(), reference.creator(), waiting);
-                deferredUnits.remove(reference);
                 addLinkableUnit(waiting.state);
                 waiting.parents.forEach(parent -> parent.children.remove(waiting));
                 for (WaitingUnit child : waiting.children) {
                     child.parents.remove(waiting);
                     queue.add(child.getReference());
                 }
-            } else if (isReady) {
-                deferredUnits.put(reference, waiting.state);
             }
         }
     }

@@ -8,18 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.nauset.consensus.context.CoreContext;
 
-/** One search for cheap deferred units whose release completes a linkable quorum. */
+/** One search for few and small deferred units whose release completes a linkable quorum. */
 final class QuorumSearch {
     /** @param deferredIndexes the unit and its ancestors, as far as they are deferred, as indexes into deferredUnits */
-    private record Candidate(int creator, BitSet deferredIndexes, long costBytes) {}
+    private record Candidate(int creator, BitSet deferredIndexes, long sizeBytes) {}
 
     private final int quorumSize;
     private final LinkableUnits linkableUnits;
     private final Predicate<UnitState> isReleasable;
-    private final ToLongFunction<UnitState> costBytes;
     private final List<UnitState> deferredUnits = new ArrayList<>();
     /** Empty for a deferred unit that is not releasable, or has such an ancestor. */
     private final Map<WaitingUnit, Optional<BitSet>> indexesByUnit = new HashMap<>();
@@ -27,12 +25,10 @@ final class QuorumSearch {
     QuorumSearch(
             CoreContext context,
             LinkableUnits linkableUnits,
-            Predicate<UnitState> isReleasable,
-            ToLongFunction<UnitState> costBytes) {
+            Predicate<UnitState> isReleasable) {
         quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.linkableUnits = linkableUnits;
         this.isReleasable = isReleasable;
-        this.costBytes = costBytes;
     }
 
     /** Searches the lowest possible round in the inclusive range. The result is empty if there is none. */
@@ -54,7 +50,7 @@ final class QuorumSearch {
         return List.of();
     }
 
-    /** Cheapest first. */
+    /** Fewest bytes first. */
     private List<Candidate> listCandidates(long round) {
         List<Candidate> candidates = new ArrayList<>();
         for (WaitingUnit unit : linkableUnits.listWaitingUnits(round)) {
@@ -66,11 +62,11 @@ final class QuorumSearch {
                                 indexes,
                                 indexes.stream()
                                         .mapToObj(deferredUnits::get)
-                                        .mapToLong(costBytes)
+                                        .mapToLong(state -> state.unit.getPayloadBytes())
                                         .sum())));
             }
         }
-        candidates.sort(Comparator.comparingLong(Candidate::costBytes));
+        candidates.sort(Comparator.comparingLong(Candidate::sizeBytes));
         return candidates;
     }
 

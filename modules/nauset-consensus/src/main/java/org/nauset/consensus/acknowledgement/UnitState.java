@@ -18,7 +18,7 @@ final class UnitState {
     int fetchedCount;
     /** q validators count as having acknowledged the unit. It is never reset. */
     boolean hasQuorum;
-    /** The unit is heavy, and the {@link LinkBudget} has not released it. */
+    /** The unit is heavy, and neither a quorum of acknowledgements nor {@link NeededUnits} has released it. */
     boolean isDeferred;
     /** At its admission, the unit had many envelopes, and the gateway of one was not enrolled. */
     boolean hasUnknownGateway;

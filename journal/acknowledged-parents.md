@@ -39,7 +39,7 @@ nothing before they acknowledge, and have no window for their own units. In the 
 
 The other floods of 64 validators exhausted heaps of 10 to 26 GB, because simulated disks are in memory. They need hosts.
 
-**Open: the bold figures** (since closed by [the link budget](link-budget.md), which also changes the cost below). A unit that f + 1 honest validators hold gets its quorum from the liars, and the holders must relay it to the rest. To the others it looks
+**Open: the bold figures** ([a link budget](link-budget.md) was since built and removed; that entry also changes the cost below). A unit that f + 1 honest validators hold gets its quorum from the liars, and the holders must relay it to the rest. To the others it looks
 like an honest creator's unit that liars do not acknowledge, so a higher threshold would starve busy honest creators. Not built: one budget, shared by all creators, for the bytes
 that are linkable and uncertified although an active validator has not acknowledged them, which shrinks when their certification is slow. By calculation, no fixed
 size suits both 20 Mbit/s and a busy member beside 21 flooders.

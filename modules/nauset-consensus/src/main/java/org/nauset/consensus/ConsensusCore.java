@@ -516,9 +516,9 @@ public final class ConsensusCore implements EpochCore {
             verification.waiveOwnCheck(unit);
         }
 
-        /** A unit that is relayed earlier may never be linked. A heavy one is only fetched, so that it arrives once. */
+        /** A unit that is relayed earlier may never be linked. A large heavy one is only fetched, so that it arrives once. */
         @Override
-        public void handleLightUnit(AdmittedUnit unit) {
+        public void handleLinkableUnit(AdmittedUnit unit) {
             if (!forks.isMuted(unit.getReference().creator())) {
                 fetchServer.forwardUnit(unit);
             }

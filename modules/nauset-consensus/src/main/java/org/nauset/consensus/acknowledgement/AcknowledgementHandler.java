@@ -47,8 +47,8 @@ public final class AcknowledgementHandler {
         /** The own acknowledgement of unit no longer waits for an own check. */
         void handleQuorum(UnitReference unit);
 
-        /** A unit that is not heavy has become linkable. */
-        void handleLightUnit(AdmittedUnit unit);
+        /** A unit that may be relayed has become linkable. */
+        void handleLinkableUnit(AdmittedUnit unit);
     }
 
     private final CoreContext context;
@@ -83,7 +83,7 @@ public final class AcknowledgementHandler {
         states = new SlotTable<>(validatorCount);
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
-        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLightUnit);
+        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
         neededUnits = new NeededUnits(context, graph, linkableUnits, this::hasPrecedent);
         windows = new SenderWindows(context, history);
         suspicionEndHeights = new long[validatorCount];
@@ -114,10 +114,9 @@ public final class AcknowledgementHandler {
                 && !size.isSmall()
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
-        // A validator that catches up fetches every unit, which is no evidence against creator. A heavy unit can be
-        // linked that late.
-        boolean isFetched = unit.getArrival().sourcePeer() != creator
-                && reference.round() > callbacks.getClusterHeight();
+        // A validator that catches up fetches every unit, which is no evidence against creator.
+        boolean isFetched =
+                unit.getArrival().sourcePeer() != creator && reference.round() > callbacks.getClusterHeight();
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
@@ -192,7 +191,7 @@ public final class AcknowledgementHandler {
         earlyItems.pruneBelow(graph.getFloor());
     }
 
-    /** The payload size of the heavy unit that peers have acknowledged in slot before its admission here, or 0. */
+    /** The payload size of the single-copy unit that peers have acknowledged in slot before its admission here, or 0. */
     public long estimateHeavyBytes(Slot slot) {
         return (long) earlyItems.getHeavySize(slot.round(), slot.creator())
                 * committee.parameters().maxUnitBytes()

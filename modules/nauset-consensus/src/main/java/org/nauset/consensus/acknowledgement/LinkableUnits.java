@@ -26,7 +26,7 @@ public final class LinkableUnits {
     private final SlotTable<WaitingUnit> waitingUnits;
     private long quorumRound;
 
-    /** @param listener receives each unit that is not heavy when it becomes linkable */
+    /** @param listener receives each unit when it becomes linkable, except single-copy ones */
     LinkableUnits(CoreContext context, UnitGraph graph, OrderingHistory history, Consumer<AdmittedUnit> listener) {
         ownIndex = context.getOwnIndex();
         quorumSize = context.cluster().getCommittee().getQuorumSize();
@@ -122,7 +122,7 @@ public final class LinkableUnits {
             if (linkableUnits.getCreatorCount(round) >= quorumSize) {
                 quorumRound = Math.max(quorumRound, round);
             }
-            if (!state.isHeavy) {
+            if (!state.isSingleCopy()) {
                 listener.accept(unit);
             }
         }

@@ -22,10 +22,7 @@ final class QuorumSearch {
     /** Empty for a deferred unit that is not releasable, or has such an ancestor. */
     private final Map<WaitingUnit, Optional<BitSet>> indexesByUnit = new HashMap<>();
 
-    QuorumSearch(
-            CoreContext context,
-            LinkableUnits linkableUnits,
-            Predicate<UnitState> isReleasable) {
+    QuorumSearch(CoreContext context, LinkableUnits linkableUnits, Predicate<UnitState> isReleasable) {
         quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.linkableUnits = linkableUnits;
         this.isReleasable = isReleasable;

@@ -7,6 +7,9 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** An admitted unit, with its classification and its acknowledgements. */
 final class UnitState {
+    /** Up to this size, a relay's second copy costs less than the round trip of a fetch. */
+    private static final int MAX_RELAYED_HEAVY_BYTES = 512 << 10;
+
     final AdmittedUnit unit;
     final UnitSize size;
     final boolean isHeavy;
@@ -34,6 +37,11 @@ final class UnitState {
         return unit.getReference();
     }
 
+    /** True if the unit is not relayed, and its acknowledgement states its size, so that peers fetch it once. */
+    boolean isSingleCopy() {
+        return isHeavy && unit.getPayloadBytes() > MAX_RELAYED_HEAVY_BYTES;
+    }
+
     boolean awaitsQuorum() {
         return isHeavy && !hasQuorum;
     }
@@ -50,7 +58,7 @@ final class UnitState {
 
     Acknowledgement.Item createItem() {
         int heavySize =
-                isHeavy ? (int) Math.ceil(Math.min(1, size.byteFraction()) * Acknowledgement.MAX_HEAVY_SIZE) : 0;
+                isSingleCopy() ? (int) Math.ceil(Math.min(1, size.byteFraction()) * Acknowledgement.MAX_HEAVY_SIZE) : 0;
         return new Acknowledgement.Item(getReference(), isFetched, heavySize);
     }
 }

@@ -7,7 +7,7 @@ import org.nauset.consensus.dag.Slot;
 import org.nauset.consensus.dag.UnitGraph;
 
 /**
- * The missing units that acknowledgements describe as heavy. On a narrow link such a unit takes longer than a request's timeout,
+ * The missing units that acknowledgements describe as heavy and too large to relay. On a narrow link such a unit takes longer than a request's timeout,
  * and every further copy delays the first.
  */
 final class HeavySlots {

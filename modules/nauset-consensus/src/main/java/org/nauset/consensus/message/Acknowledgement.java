@@ -23,7 +23,7 @@ public record Acknowledgement(List<Item> items) implements PeerMessage {
     /**
      * @param digestPrefix the first eight bytes of the unit's digest. A collision costs only time.
      * @param isFetched true if the sender's copy came from a peer other than creator
-     * @param heavySize 0 unless the unit is heavy at the sender. Otherwise its payload's share of {@link #MAX_HEAVY_SIZE},
+     * @param heavySize 0 unless the unit is heavy at the sender and too large to relay. Otherwise its payload's share of {@link #MAX_HEAVY_SIZE},
      *     rounded up.
      */
     public record Item(int creator, long round, long digestPrefix, boolean isFetched, int heavySize) {

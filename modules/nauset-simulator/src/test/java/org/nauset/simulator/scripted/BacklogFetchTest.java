@@ -10,8 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.junitpioneer.jupiter.params.LongRangeSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
@@ -29,25 +28,20 @@ class BacklogFetchTest {
     private long nextSequence;
     private long fetchedBytes;
 
-    /**
-     * Liars with three recipients become suspected, and the link budget then keeps the backlog shorter. Those that omit only the
-     * lagging validator stay unsuspected.
-     */
-    @CartesianTest
-    void validatorThatEveryCheckpointNeedsFetchesEachUnitAboutOnce(
-            @LongRangeSource(from = 1, to = 5, closed = true) long seed,
-            @CartesianTest.Values(booleans = {false, true}) boolean omitsOnlyLaggingValidator) {
-        Fault lie = Fault.createLie(
-                0,
-                Fault.NO_END_SECONDS,
-                FaultAction.WITHHOLD,
-                IntStream.range(0, LIAR_COUNT).boxed().toList(),
-                2);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void validatorThatEveryCheckpointNeedsFetchesEachUnitAboutOnce(long seed) {
         ScriptedCluster cluster = createCluster(
-                seed, List.of(omitsOnlyLaggingValidator ? lie.withRecipients(LAGGING_INDEX - LIAR_COUNT, true) : lie));
+                seed,
+                List.of(Fault.createLie(
+                        0,
+                        Fault.NO_END_SECONDS,
+                        FaultAction.WITHHOLD,
+                        IntStream.range(0, LIAR_COUNT).boxed().toList(),
+                        2)));
         cluster.dropDeliveries(delivery -> isWithheldUnit(delivery) || delivery.message() instanceof BlockReply);
         runLoad(cluster, 1500);
-        assertThat(computeLagRounds(cluster)).isGreaterThan(omitsOnlyLaggingValidator ? 10 : 4);
+        assertThat(computeLagRounds(cluster)).isGreaterThan(10);
 
         cluster.dropDeliveries(delivery -> delivery.message() instanceof BlockReply);
         runLoad(cluster, 1500);

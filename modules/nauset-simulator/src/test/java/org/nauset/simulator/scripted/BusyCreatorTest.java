@@ -33,7 +33,7 @@ class BusyCreatorTest {
 
         cluster.runByteLoad(4000, 3500, List.of(BUSY_INDEX));
 
-        // The load is 14,000 instructions, and exceeds the budget.
+        // The load is 14,000 instructions.
         assertThat(cluster.getStatus(1).nextPosition()).isGreaterThan(5000);
     }
 
@@ -60,7 +60,8 @@ class BusyCreatorTest {
         for (int count = 0; count < 400; count++) {
             for (int index = 0; index <= 6; index++) {
                 int payloadCount = index == BUSY_INDEX ? 20 : 6;
-                String[] payloads = Collections.nCopies(payloadCount, "x".repeat(1000)).toArray(String[]::new);
+                String[] payloads =
+                        Collections.nCopies(payloadCount, "x".repeat(1000)).toArray(String[]::new);
                 cluster.submitEnvelope(index, cluster.signInstructions(sequence, payloads));
                 sequence += payloadCount;
             }
@@ -73,7 +74,9 @@ class BusyCreatorTest {
     private void startCluster(int validatorCount) {
         cluster = new ScriptedCluster(script -> {
             script.validatorCount = validatorCount;
-            script.byzantineIndexes = IntStream.range(validatorCount - (validatorCount - 1) / 3, validatorCount).boxed().toList();
+            script.byzantineIndexes = IntStream.range(validatorCount - (validatorCount - 1) / 3, validatorCount)
+                    .boxed()
+                    .toList();
             // Otherwise the busy validator forwards its envelopes.
             script.tuning = CoreTuning.DEFAULTS.withUplink(1L << 40);
         });
@@ -109,13 +112,15 @@ class BusyCreatorTest {
             liar.network.broadcast(unit);
             liar.network.broadcast(new PeerStatus(0, 0, 1, 0, new BitSet()));
         };
-        Predicate<BitSet> hasAllParents = creators ->
-                creators.nextClearBit(1) > linkedCount && creators.cardinality() >= quorumSize - 1;
+        Predicate<BitSet> hasAllParents =
+                creators -> creators.nextClearBit(1) > linkedCount && creators.cardinality() >= quorumSize - 1;
         sendUnit.run();
         liar.setResponder((_, message) -> {
             if (message instanceof UnitMessage unit) {
                 UnitReference reference = unit.unit().getReference();
-                creatorsByRound.computeIfAbsent(reference.round(), _ -> new BitSet()).set(reference.creator());
+                creatorsByRound
+                        .computeIfAbsent(reference.round(), _ -> new BitSet())
+                        .set(reference.creator());
                 while (hasAllParents.test(creatorsByRound.getOrDefault(nextRound[0] - 1, new BitSet()))) {
                     sendUnit.run();
                 }

@@ -2,7 +2,8 @@
 
 A model that wrote none of the code compared [the protocol's argument](../docs/protocol.md#acknowledged-parents) with `consensus.acknowledgement`, the parent selection and the envelope checks.
 
-**Verdict.** The argument that rounds continue holds. It did not cover whether a busy honest creator's units are ordered, and liars could prevent or delay that in two ways. Both are repaired.
+**Verdict.** The argument that rounds continue holds. It did not cover whether a busy honest creator's units are ordered, and liars could prevent or delay that in three ways.
+All came from the [link budget](link-budget.md), whose removal replaces the repairs and the budget's limit below; see the last section.
 
 ## The steps
 
@@ -31,7 +32,7 @@ The ledger's deadlines use the block time, which is computed from ordered units 
 | Rule | The creator's worst lag in rounds |
 |---|---|
 | A turn is one unit | 87 |
-| A turn lasts for 0.9 full units | About 50 |
+| A turn lasts for 0.9 full units | 55 |
 | A creator with an uncertified heavy unit releases nothing by budget | 87 |
 | Both, chosen | 7 |
 
@@ -44,3 +45,14 @@ A first reproduction, in which the liar ran an honest core and only lost its ack
 - The budget is fixed. While a responsive peer withholds acknowledgements, all heavy creators that no quorum needs share about 512 KiB per four or five rounds. With f flooders, a busy honest creator
   gets about 1 / (f + 1) of that (calculated), and depends on forwarding and on its gateways' failover. This was not run with 64 validators.
 - An acknowledgement names 64 bits of a digest. A creator that finds two variants with equal bits gets one's acknowledgements for both. That costs peers a fetch, and affects no decision.
+
+## The second repair was wrong
+
+With 16 validators, five liars with empty units and six creators of heavy units formed every quorum. None of them released by budget under the new rule, so a busier seventh creator had no unit ordered in 76 heights.
+Without that rule its worst lag was 16 rounds. Restricting the rule to creators whose own heavy units are overdue gave 16 there, and 10 against the flooder. It was not adopted, because runs on hosts
+rejected the budget as a whole. The faulty rule was part of those runs, and made each busy validator wait for needed units; its share in their result was not measured.
+Two earlier loads showed no starvation, because the victim's units were too small or were not heavy in every round.
+
+The removal was read too. A unit is now released where its quorum of acknowledgements is counted, so step 3 needs no timer and no search, and needed units only become linkable sooner.
+The argument holds, and an honest creator's heavy unit depends on no other creator's turn. It promises no speed: liars that link unacknowledged units make their own units unlinkable, and so act as f crashes.
+`BusyCreatorTest` replaces `LinkBudgetFairnessTest`, with all three scenarios.

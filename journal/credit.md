@@ -213,7 +213,7 @@ Real processes had one run each, on ten cores of a machine with a load average o
 | `cpu-shortage` | 9.5; 10.1; 2,986 | Nothing refused. About 700/s were final during the shortage, and the p99 was 0.3 s two seconds after it |
 
 No instruction was unfinished. `checks/promises/run fairness` passed three of five seeds on that machine, and a sixth run ended in an error of its checkpoint script. In the other two, the light member was refused.
-The smaller cold window and a longer wait before a light member is told of an overload followed from that.
+The smaller cold window and a longer wait before a light member is told of an overload followed from that. With them, five of six new seeds passed. `cold-overload` still had 31 s and 1,243/s, so the window was not its cause, and `cpu-saturation` had 5.8 s, a worst window of 9.0 s and 6,472/s.
 
 ### What remains now
 

@@ -1,6 +1,7 @@
 package org.nauset.lab.fault;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,11 +53,11 @@ class FaultExtensions implements ValidatorExtensions {
     }
 
     /** Leaves the files as a power loss could. The caller halts the JVM. */
-    void losePower() throws IOException, InterruptedException {
+    void losePower(PrintStream log) throws IOException, InterruptedException {
         disks.forEach(FaultyDisk::stallSyncs);
         Thread.sleep(SYNC_STALL_BEFORE_POWER_LOSS);
         for (FaultyDisk disk : disks) {
-            System.err.println("power loss: " + disk.losePower(random));
+            log.println("power loss: " + disk.losePower(random));
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.nauset.lab.fault;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import org.nauset.lab.cluster.PreparedCluster;
 import org.nauset.simulator.scenario.FaultAction;
@@ -35,7 +36,12 @@ public final class LabValidatorMain {
                         config.validatorIndex(),
                         clock,
                         PreparedCluster.read(Path.of(arguments[2]), scenario));
-        Thread.ofPlatform().name("lab-input").daemon().start(() -> followStandardInput(clock, extensions));
+        // Validator.run replaces System.err with an asynchronous stream, whose last lines a halt loses.
+        PrintStream standardError = System.err;
+        Thread.ofPlatform()
+                .name("lab-input")
+                .daemon()
+                .start(() -> followStandardInput(clock, extensions, standardError));
         System.exit(Validator.run(config, extensions));
     }
 
@@ -46,12 +52,12 @@ public final class LabValidatorMain {
         };
     }
 
-    private static void followStandardInput(FaultClock clock, FaultExtensions extensions) {
+    private static void followStandardInput(FaultClock clock, FaultExtensions extensions, PrintStream standardError) {
         try {
             clock.readOriginUntilEnd(System.in);
-            extensions.losePower();
+            extensions.losePower(standardError);
         } catch (IOException | InterruptedException e) {
-            System.err.println("the power loss is incomplete: " + e);
+            standardError.println("the power loss is incomplete: " + e);
         } finally {
             Runtime.getRuntime().halt(1);
         }

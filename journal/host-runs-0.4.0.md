@@ -10,3 +10,71 @@ One machine cannot answer these. Simulated floods of 64 validators exhaust the h
 4. What do sealing and 64 inbox readers cost (T17)?
 
 The smallest cluster for them has 64 four-core validators and 12 eight-core load hosts, or 18 for overload.
+
+## Answers
+
+1. **No.** Acknowledged parents turn a collapse into 8 s under a flood to three validators, but no T5 run meets 3 s, and mixed lies are much worse than in 0.3.0.
+2. **Partly.** Overload no longer collapses, and its settled p99 is 2.1 to 3.0 s. Onsets and the cold start miss 3 s, and slow rounds cause refusals that 0.3.0 does not have.
+3. **No.** T15 misses in all four runs. 220,000/s was not run.
+4. **Little.** T17's lag and download ratio hold. Its p99 is about 5% and 12% above the unsealed seconds of other runs; there was no paired T1 run.
+
+## Method
+
+`atlantic` with 4 ms of jitter, default settings, 30 s of warm-up and 35 to 50 s of load, with a fault from second 10. Each row is one run. *Window* is the worst 10 s p99.
+There were three clusters, A, B and C. **Compare rows only within one:** C had three or four hosts that were several times slower than the rest, and its fault-free p99 was 0.7 s against B's 0.45 s.
+*No budget* is `e022a691` with [the link budget](link-budget.md) disabled, which is close to `57b22ef7`. *Nothing heavy* is that commit with every unit linkable at once.
+
+|Cluster, build|Scenario, links|Window (ms)|Refused|Note|
+|---|---|---|---|---|
+|A, `5d2f49e1`|Flood to 22, 1 Gbit/s|Unfinished|193,054|One honest validator was already far behind, so this exceeds f faults|
+||Flood to 3, 1 Gbit/s|11,119|75,309|3 rounds/s, from 15|
+||Unattested flood, 1 Gbit/s|6,035|0||
+||One variant per peer, 1 Gbit/s|8,775|21,002||
+||Mixed lies, 1 Gbit/s|13,175|54,492|One honest validator lagged|
+|B, `54ea7e79`|T8, 600,000/s offered|3,273|0.04% within the share|224,000/s final; generator lag up to 202 ms|
+||21 frozen|1,745|0|Settled 865|
+||22 frozen for 5 s|1,207 from 3 s after it|0||
+||Mixed lies|3,951|16,349|3 to 8 rounds/s|
+||T17|493|0|p99 474; inbox lag 564|
+||T15, 300 Mbit/s|1,462|0|p99 1,288|
+||T15 with 21 killed|7,891|848,060||
+|B, 0.3.0|Mixed lies|1,800|0|10 to 13 rounds/s|
+|B, first link budget|Mixed lies, 1 Gbit/s|8,639|189,021|36 unfinished after a drain of 15 s|
+||Flood to 3, 1 Gbit/s|8,111|54,860|1,155 unfinished|
+||Flood to 22, 1 Gbit/s|21,551|550,585||
+||Unattested flood, 1 Gbit/s|10,079|163,692||
+|C, `e022a691`|Mixed lies|24,063|557,694|5 rounds/s and a p99 of 2 s even before the fault|
+|C, no budget|Mixed lies|16,719|112,731|2 to 3 rounds/s|
+||21 frozen|4,651|163,466|2 to 3 rounds/s|
+||T8, 600,000/s offered|3,771|0.9% within the share|188,000/s final; settled 2,107; generator lag up to 184 ms|
+||Cold start|6,019 from the quorum|0||
+||Power loss|3,789 from 5 s after the quorum|5||
+||The validator of half the load dies|738|0||
+||T17|835|0|p99 786; inbox lag 600; download ratio 1.09|
+|C, nothing heavy|Mixed lies|2,661|0|6 to 10 rounds/s|
+||Flood to 3, 1 Gbit/s|Unfinished|660,305|8,500/s final|
+|C, `57b22ef7`|Flood to 3, 1 Gbit/s|8,055|158,168||
+||T15, 300 Mbit/s|2,051|353,637|31,000/s final without a fault|
+||T15 with 21 killed|13,575|847,632|10,000/s final|
+|C, 0.3.0|Mixed lies|2,681|0|7 to 11 rounds/s|
+||21 frozen|3,683|0|Settled 3,223|
+
+No recorded orders conflicted. A time limit stopped up to seven hosts of a run before they had reported, and 26 reports of each T15 run on B were deleted by mistake.
+The two runs that ended unfinished have violations of the kind "matches no receipt, or was not read": 137 for the flood to 22 on A, and 949 for nothing heavy. In the second, six of twelve
+load shards had looked up no unreceipted entry. They probably took a stall of 3 s for the end of the order; in the first, the next run had also started. Neither cause was confirmed.
+
+## What the runs show
+
+- **The common limit is a round with exactly q validators.** Each round then waits for the slowest host's fullest unit. Slow rounds make units larger, and larger units make rounds slower, so the
+  cluster stays at 2 to 4 rounds a second with idle CPUs. At 2.3 rounds, 43 full units carry just the standard load, and no backlog drains. Release 0.3.0 also misses 3 s on C with 21 frozen.
+- **Acknowledged parents put mixed lies into that state.** With nothing heavy, the same hosts match 0.3.0. By reading, the liars link heavy units, so that none of their own is linkable.
+  That does not explain all of it: mixed lies gave 16.7 s, and 21 frozen validators 4.7 s.
+- **Credit turns slow rounds into refusals.** With 21 frozen, 0.3.0 finalized 36,800/s and refused nothing, against 32,000/s and 163,466.
+- **The simulator predicted none of this.** Its hosts are equally fast, and 64 flooded validators do not fit its heap.
+
+Untried: slow honest hosts in the timed simulation, as the first step; larger unit limits for honest creators; a credit window that does not shrink while units are not full; and the fallback, in which rounds do not wait for payloads.
+
+## Wrong guesses
+
+- That honest units' wait for acknowledgements was the main cost. Under the flood to three, rounds waited 32 of 35 s for units to arrive, and none for acknowledgements.
+- That runs could follow each other on one genesis. A late validator of one run then joined the next, which had to be discarded.

@@ -78,3 +78,13 @@ Untried: slow honest hosts in the timed simulation, as the first step; larger un
 
 - That honest units' wait for acknowledgements was the main cost. Under the flood to three, rounds waited 32 of 35 s for units to arrive, and none for acknowledgements.
 - That runs could follow each other on one genesis. A late validator of one run then joined the next, which had to be discarded.
+
+## M2 on one machine
+
+`scenarios/one-machine/16-validators-40000.json` on 32 otherwise idle vCPUs, alternating, three runs each. A limit of 135 s ended two runs of 0.3.0 and one of `f20cbd57` before their summaries.
+
+|Build|p50; p99 (ms)|Final per second|
+|---|---|---|
+|0.3.0|3,467; 38,495|19,122|
+|`f20cbd57`|1,342; 27,215|12,658|
+|`f20cbd57`|1,237; 4,787|17,428|

@@ -20,6 +20,11 @@ import org.nauset.protocol.grpc.ErrorCode;
 class GatewayLoadTest {
     private static final int VALIDATOR_COUNT = 7;
     private static final int GATEWAY_COUNT = 140;
+    /**
+     * The fake validators grant no credit, so this is the only bound that does not depend on when receipts arrive. FullClusterRefusalTest
+     * and SlowClusterRefusalTest check the earlier refusals, in simulated time.
+     */
+    private static final GatewaySettings SETTINGS = GatewaySettings.DEFAULTS.withMaxInFlightInstructions(200);
 
     private final Random random = new Random(1);
     private final List<Submission> submissions = new ArrayList<>();
@@ -30,8 +35,9 @@ class GatewayLoadTest {
     @BeforeEach
     void startGateways() throws IOException, InterruptedException {
         cluster = new FakeCluster(VALIDATOR_COUNT, GATEWAY_COUNT);
-        gateways =
-                IntStream.range(0, GATEWAY_COUNT).mapToObj(cluster::openGateway).toList();
+        gateways = IntStream.range(0, GATEWAY_COUNT)
+                .mapToObj(index -> cluster.openGateway(index, SETTINGS, GatewayStart.FIRST_USE, receipt -> {}))
+                .toList();
         gateways.forEach(gateway -> gateway.waitForConnection().join());
         offerLoad(gateways, 300, 1000);
         FakeCluster.assertAllFinal(submissions);

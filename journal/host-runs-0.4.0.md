@@ -63,6 +63,10 @@ No recorded orders conflicted. A time limit stopped up to seven hosts of a run b
 The two runs that ended unfinished have violations of the kind "matches no receipt, or was not read": 137 for the flood to 22 on A, and 949 for nothing heavy. In the second, six of twelve
 load shards had looked up no unreceipted entry. They probably took a stall of 3 s for the end of the order; in the first, the next run had also started. Neither cause was confirmed.
 
+A later analysis of the second run's records found no sign of a wrong entry. Six shards had looked up all of their 20,036 unreceipted entries, and each matched a submission. The other six had read
+nothing, and no gateway had more entries than submissions. The lookup polled all validators until the order stopped, holding no connection, so hosts could exit first. It now follows one validator
+over an open stream, and the checker reports a lookup that ended early as a violation of its own.
+
 ## What the runs show
 
 - **The common limit is a round with exactly q validators.** Each round then waits for the slowest host's fullest unit. Slow rounds make units larger, and larger units make rounds slower, so the

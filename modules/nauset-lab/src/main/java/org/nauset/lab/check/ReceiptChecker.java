@@ -18,9 +18,13 @@ final class ReceiptChecker {
     private final ViolationLog violations;
     private final Map<ItemKey, UnreceiptedEntries.Item> unreceiptedItems = new HashMap<>();
 
+    private final Map<Integer, Long> lookupEndPositions = new HashMap<>();
+
     ReceiptChecker(OrderDigest order, List<UnreceiptedEntries> unreceiptedEntries, ViolationLog violations) {
         this.order = order;
         this.violations = violations;
+        unreceiptedEntries.forEach(entries -> entries.gatewayIndexes()
+                .forEach(gatewayIndex -> lookupEndPositions.merge(gatewayIndex, entries.endPosition(), Math::max)));
         unreceiptedEntries.stream()
                 .flatMap(entries -> entries.items().stream())
                 .forEach(item -> unreceiptedItems.put(new ItemKey(item.gatewayIndex(), item.ordinal()), item));
@@ -41,10 +45,20 @@ final class ReceiptChecker {
         long expectedHash = history.receiptHash();
         for (long ordinal = history.receiptCount(); ordinal < entryCount; ordinal++) {
             UnreceiptedEntries.Item item = unreceiptedItems.get(new ItemKey(gatewayIndex, ordinal));
+            long lookupEndPosition = lookupEndPositions.getOrDefault(gatewayIndex, 0L);
+            if (item == null
+                    && entryCount
+                            <= history.receiptCount() + history.unfinished().size()
+                    && lookupEndPosition < order.endPosition()) {
+                violations.addViolation(
+                        "gateway=%d has an unchecked entry at ordinal=%d: the lookup of its unfinished instructions ended at position=%d, before endPosition=%d",
+                        gatewayIndex, ordinal, lookupEndPosition, order.endPosition());
+                return;
+            }
             if (item == null || !matchesSubmission(item, payloadHashesBySequence.remove(item.sequence()))) {
                 violations.addViolation(
                         "gateway=%d has an entry at ordinal=%d that matches no receipt and none of its"
-                                + " unfinishedCount=%d instructions: it is duplicated, forged or was not read",
+                                + " unfinishedCount=%d instructions: it is duplicated or forged",
                         gatewayIndex, ordinal, history.unfinished().size());
                 return;
             }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class OrderReader implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     /** A range is abandoned, and reported as unread, after this time without a block. */
     private static final Duration BLOCK_TIMEOUT = Duration.ofSeconds(30);
+    /** Longer than two rounds of a collapsed cluster. */
+    private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(6);
 
     private static final Executor THREAD_PER_TASK =
             task -> Thread.ofPlatform().daemon().name("order-reader").start(task);
@@ -129,14 +132,34 @@ public final class OrderReader implements AutoCloseable {
         }
     }
 
+    /** Lists the unfinished instructions of shard until the order stops growing. Its stream keeps the host running. */
+    public void followUnreceiptedEntries(Path resultsDirectory, String name, ShardHistory shard) {
+        UnreceiptedRecorder unreceipted = new UnreceiptedRecorder(gateways, List.of(shard));
+        long firstPosition = unreceipted.getFirstPosition();
+        AtomicLong lastBlockNanos = new AtomicLong(System.nanoTime());
+        isFollowing.set(true);
+        followedPosition = CompletableFuture.supplyAsync(
+                () -> readRange(firstPosition, Long.MAX_VALUE, firstPosition, block -> {
+                    unreceipted.recordBlock(block.entries());
+                    lastBlockNanos.set(System.nanoTime());
+                }),
+                THREAD_PER_TASK);
+        while (System.nanoTime() - lastBlockNanos.get() < SETTLING_TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+        isFollowing.set(false);
+        UnreceiptedEntries.FILES.writeResult(resultsDirectory, name, unreceipted.createResult(followedPosition.join()));
+    }
+
     /** Lists which unfinished instructions of shards are in the order. Reads nothing if there is none. */
-    public void writeUnreceiptedEntries(
+    private void writeUnreceiptedEntries(
             Path resultsDirectory, String name, List<ShardHistory> shards, ValidatorStatus status) {
         UnreceiptedRecorder unreceipted = new UnreceiptedRecorder(gateways, shards);
         if (unreceipted.hasUnfinishedInstructions()) {
             long firstPosition = Math.max(unreceipted.getFirstPosition(), status.getFirstRetainedPosition());
-            readInParallel(firstPosition, status.getNextPosition(), block -> unreceipted.recordBlock(block.entries()));
-            UnreceiptedEntries.FILES.writeResult(resultsDirectory, name, unreceipted.createResult());
+            long endPosition = readInParallel(
+                    firstPosition, status.getNextPosition(), block -> unreceipted.recordBlock(block.entries()));
+            UnreceiptedEntries.FILES.writeResult(resultsDirectory, name, unreceipted.createResult(endPosition));
         }
     }
 
@@ -158,8 +181,12 @@ public final class OrderReader implements AutoCloseable {
         }
     }
 
-    /** A range ends with the block that holds its last position, and the next range omits that block. */
-    private void readInParallel(long firstPosition, long endPosition, Consumer<EntryBlock> blockConsumer) {
+    /**
+     * A range ends with the block that holds its last position, and the next range omits that block.
+     *
+     * @return the first position that was not read
+     */
+    private long readInParallel(long firstPosition, long endPosition, Consumer<EntryBlock> blockConsumer) {
         long entryCount = endPosition - firstPosition;
         int rangeCount = Math.clamp(entryCount / MIN_RANGE_ENTRIES, 1, threadCount);
         List<CompletableFuture<Long>> ranges = new ArrayList<>();
@@ -170,6 +197,12 @@ public final class OrderReader implements AutoCloseable {
                     () -> readRange(fromPosition, untilPosition, firstPosition, blockConsumer), THREAD_PER_TASK));
         }
         ranges.forEach(CompletableFuture::join);
+        for (int i = 0; i < rangeCount; i++) {
+            if (ranges.get(i).join() < firstPosition + entryCount * (i + 1) / rangeCount) {
+                return ranges.get(i).join();
+            }
+        }
+        return endPosition;
     }
 
     /**

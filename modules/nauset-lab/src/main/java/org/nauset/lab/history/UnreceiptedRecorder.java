@@ -57,7 +57,7 @@ public final class UnreceiptedRecorder {
                 EntryHashes.computeHash(leaf)));
     }
 
-    public synchronized UnreceiptedEntries createResult() {
-        return new UnreceiptedEntries(List.copyOf(items));
+    public synchronized UnreceiptedEntries createResult(long endPosition) {
+        return new UnreceiptedEntries(List.copyOf(items), List.copyOf(historiesByGateway.keySet()), endPosition);
     }
 }

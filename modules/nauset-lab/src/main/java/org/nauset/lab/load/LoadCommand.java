@@ -49,11 +49,6 @@ import picocli.CommandLine.Option;
 public final class LoadCommand implements Callable<Integer> {
     private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
 
-    /** Instructions that validators accepted before the gateways stopped become final within this time. */
-    private static final Duration SETTLING_INTERVAL = Duration.ofSeconds(3);
-
-    private static final int MAX_SETTLING_INTERVAL_COUNT = 20;
-
     @Mixin
     private RunOptions options;
 
@@ -115,18 +110,14 @@ public final class LoadCommand implements Callable<Integer> {
                     .allMatch(gateway -> gateway.unfinished().isEmpty())) {
                 return 0;
             }
-            // The connections of this client keep every host running until the lookup has ended.
             try (ClusterClient client =
                     new ClusterClient(contexts.getGatewayContext(), OrderReader.createCredentials(cluster))) {
-                waitForFinalOrder(scenario, contexts.getGatewayContext(), client)
-                        .ifPresent(status -> {
-                            int validatorIndex = status.getValidatorIndex();
-                            try (OrderReader reader =
-                                    new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {
-                                reader.writeUnreceiptedEntries(
-                                        options.getResultsDirectory(), name, List.of(history), status);
-                            }
-                        });
+                findLongestOrder(scenario, contexts.getGatewayContext(), client).ifPresent(status -> {
+                    int validatorIndex = status.getValidatorIndex();
+                    try (OrderReader reader = new OrderReader(cluster, validatorIndex, addresses.get(validatorIndex))) {
+                        reader.followUnreceiptedEntries(options.getResultsDirectory(), name, history);
+                    }
+                });
             }
         }
         return 0;
@@ -156,21 +147,6 @@ public final class LoadCommand implements Callable<Integer> {
             throw new CommandException("standard input has line=" + line + "; expected the start in Unix milliseconds");
         }
         return startMillis;
-    }
-
-    /** Waits until the longest order stops growing, because an entry after the lookup would be a violation. */
-    private static Optional<ValidatorStatus> waitForFinalOrder(
-            Scenario scenario, ClientContext context, ClusterClient client) throws InterruptedException {
-        Optional<ValidatorStatus> status = findLongestOrder(scenario, context, client);
-        for (int i = 0; i < MAX_SETTLING_INTERVAL_COUNT; i++) {
-            Optional<Long> previousEnd = status.map(ValidatorStatus::getNextPosition);
-            Thread.sleep(SETTLING_INTERVAL);
-            status = findLongestOrder(scenario, context, client);
-            if (status.map(ValidatorStatus::getNextPosition).equals(previousEnd)) {
-                break;
-            }
-        }
-        return status;
     }
 
     /** Returns the status of the reachable honest validator with the most entries. */

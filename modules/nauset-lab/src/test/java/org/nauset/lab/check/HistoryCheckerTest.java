@@ -111,6 +111,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void rejectsALookupThatEndsBeforeTheOrder() {
+        assertThat(checkAgreedRun(SENT.subList(0, 40), SENT.subList(0, 50), 49))
+                .singleElement()
+                .asString()
+                .contains("ended at position=49, before endPosition=50");
+    }
+
+    @Test
     void rejectsDuplicatedAndAlteredUnfinishedInstructions() {
         List<Instruction> duplicated = editOrder(order -> order.set(59, order.get(56)));
         List<Instruction> altered = editOrder(order -> order.set(59, new Instruction(2, 19, (byte) 0)));
@@ -118,7 +126,7 @@ class HistoryCheckerTest {
             assertThat(checkAgreedRun(SENT.subList(0, 40), order))
                     .singleElement()
                     .asString()
-                    .contains("ordinal=19");
+                    .contains("ordinal=19", "duplicated or forged");
         }
     }
 
@@ -266,15 +274,20 @@ class HistoryCheckerTest {
 
     /** Both validators have order, and its unreceipted entries are read. */
     private static List<String> checkAgreedRun(List<Instruction> receipted, List<Instruction> order) {
+        return checkAgreedRun(receipted, order, order.size());
+    }
+
+    private static List<String> checkAgreedRun(
+            List<Instruction> receipted, List<Instruction> order, int lookupEndPosition) {
         RunHistory history = createHistory(receipted, List.of(readOrder(0, order), readOrder(1, order)));
         UnreceiptedRecorder recorder = new UnreceiptedRecorder(GATEWAYS, history.shards());
-        recorder.recordBlock(createEntries(order).subList((int) recorder.getFirstPosition(), order.size()));
+        recorder.recordBlock(createEntries(order).subList((int) recorder.getFirstPosition(), lookupEndPosition));
         return checkHistory(
                 new RunHistory(
                         history.shards(),
                         List.of(),
                         history.orders(),
-                        List.of(recorder.createResult()),
+                        List.of(recorder.createResult(lookupEndPosition)),
                         history.reports()),
                 false);
     }

@@ -67,8 +67,8 @@ final class PoissonTraffic implements Traffic {
         seed = scenario.seed();
         Load load = scenario.load();
         double[] rates = computeZipfRates(load.rate(), scenario.gatewayCount(), load.zipfExponent());
-        components.add(
-                new Component(index -> rates[index], 0, Long.MAX_VALUE, load.payloadBytes(), load.payloadBytes(), 1));
+        components.add(new Component(
+                index -> rates[index], 0, Long.MAX_VALUE, load.minPayloadBytes(), load.payloadBytes(), 1));
         for (Burst burst : load.bursts()) {
             BitSet gateways = burst.selectGateways(scenario.computeGatewayMembers());
             double gatewayRate = burst.rate() / gateways.cardinality();

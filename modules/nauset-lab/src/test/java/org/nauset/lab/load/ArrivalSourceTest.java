@@ -64,6 +64,17 @@ class ArrivalSourceTest {
     }
 
     @Test
+    void drawsPayloadSizesFromTheLoadRange() {
+        Scenario scenario = ScenarioFile.parse("""
+                {"validator_count": 4, "gateway_count": 1,
+                 "load": {"rate": 100, "duration_seconds": 8, "min_payload_bytes": 1500, "payload_bytes": 1502}}
+                """, Path.of(""));
+        MergedArrivals arrivals = new MergedArrivals(new PoissonTraffic(scenario).openSources(0));
+        assertThat(Stream.generate(arrivals::readArrival).limit(100).map(Arrival::payloadBytes))
+                .containsOnly(1500, 1501, 1502);
+    }
+
+    @Test
     void addsBurstWithoutChangingTheSteadyLoad() {
         List<Arrival> arrivals = generateArrivals("""
                 [{"at_seconds": 1, "until_seconds": 3, "rate": 5000, "gateways": [7, 8],

@@ -13,6 +13,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param capacity the instructions per second that the cluster sustains, from which the summary derives a member's
  *     share; 0 if unknown
  * @param drainSeconds the longest wait for outstanding receipts after the load
+ * @param minPayloadBytes payload sizes are uniform from this value to {@code payloadBytes}
  * @param sealsInstructions true if each instruction is sealed for one other member, and every member reads its inbox
  * @param traceFile an absolute path, or empty for Poisson arrivals
  * @param gatewayCounts the length of each member's contiguous gateway range, or empty for gateway g at member g mod n
@@ -24,6 +25,7 @@ public record Load(
         double durationSeconds,
         double drainSeconds,
         double zipfExponent,
+        int minPayloadBytes,
         int payloadBytes,
         int maxEnvelopeInstructions,
         boolean sealsInstructions,
@@ -42,6 +44,7 @@ public record Load(
         checkRange("drain_seconds", drainSeconds, 0, MAX_SECONDS);
         checkRange("zipf_exponent", zipfExponent, 0, 10);
         checkRange("payload_bytes", payloadBytes, 0, ProtocolParameters.UNIT_BYTES_LIMIT);
+        checkRange("min_payload_bytes", minPayloadBytes, 0, payloadBytes);
         checkRange(
                 "max_envelope_instructions", maxEnvelopeInstructions, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);
         gatewayCounts.forEach(count -> checkRange("gateway_counts", count, 0, Scenario.MAX_GATEWAY_COUNT));

@@ -78,6 +78,7 @@ public final class ScenarioFile {
         }
         if (root.path("load") instanceof ObjectNode load) {
             addDefaults(load, LOAD_DEFAULTS);
+            load.putIfAbsent("min_payload_bytes", load.get("payload_bytes"));
             load.path("bursts").forEach(burst -> addBurstDefaults(burst, load));
             String traceFile = load.path("trace_file").textValue();
             if (traceFile != null && !traceFile.isEmpty()) {

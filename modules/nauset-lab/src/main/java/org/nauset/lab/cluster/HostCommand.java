@@ -136,7 +136,8 @@ public final class HostCommand implements Callable<Integer> {
                 addresses.metricsAddress(),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
-                restartsAfterCrash);
+                restartsAfterCrash,
+                null);
         installValidator(setup, cluster, addresses);
         prepareAotCache(scenario);
         boolean hasFailed;

@@ -23,6 +23,8 @@ final class JvmSizing {
             "-XX:Tier4MinInvocationThreshold=2000",
             "-XX:Tier4CompileThreshold=40000");
 
+    private static final int SHARED_JVM_HEAP_MEBIBYTES = 2048;
+    private static final int VALIDATOR_HEAP_MEBIBYTES = 128;
     private static final int MIN_LOAD_HEAP_MEBIBYTES = 512;
     private static final int CONNECTIONS_PER_MEBIBYTE = 10;
 
@@ -34,6 +36,17 @@ final class JvmSizing {
             options.addAll(SHARED_PROCESSOR_OPTIONS);
         }
         return options;
+    }
+
+    /** Each validator gets the thread pools of a four-core host. */
+    static List<String> createSharedJvmOptions(int validatorCount, int jvmCount) {
+        int heapMebibytes =
+                SHARED_JVM_HEAP_MEBIBYTES + VALIDATOR_HEAP_MEBIBYTES * Math.ceilDiv(validatorCount, jvmCount);
+        return List.of(
+                "-XX:ActiveProcessorCount=4",
+                "-Xmx" + heapMebibytes + "m",
+                "-XX:ThreadPriorityPolicy=0",
+                "-Dnauset.idleScheduling=false");
     }
 
     /** A collector pause, or the first use of a heap page, would delay every link (journal/link-emulation.md). */

@@ -15,6 +15,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.cluster.ClusterLayout;
@@ -25,6 +26,7 @@ import org.nauset.admin.cluster.ValidatorProcesses;
 import org.nauset.lab.network.LinkPlan;
 import org.nauset.lab.process.Directories;
 import org.nauset.lab.process.MetricsSample;
+import org.nauset.lab.process.SharedJvm;
 import org.nauset.lab.process.ValidatorSetup;
 import org.nauset.lab.process.ValidatorSupervisor;
 import org.nauset.protocol.genesis.DealtCluster;
@@ -88,11 +90,20 @@ final class LocalRun implements AutoCloseable {
                 new ChildProcesses(outputDirectory.resolve("load"), JvmSizing.createLoadOptions(shardConnectionCount));
     }
 
-    /** Returns when every validator of the genesis is ready. */
-    void startCluster(@Nullable Integer requestedBasePort, List<String> extraJvmOptions)
+    /**
+     * Returns when every validator of the genesis is ready.
+     *
+     * @param sharedJvmCount 0 for one JVM per validator
+     */
+    void startCluster(@Nullable Integer requestedBasePort, List<String> extraJvmOptions, int sharedJvmCount)
             throws IOException, InterruptedException {
         int validatorPortCount = ValidatorAddresses.PORTS_PER_VALIDATOR * scenario.countAllValidators();
-        List<String> jvmOptions = new ArrayList<>(JvmSizing.createValidatorOptions(scenario.countAllValidators()));
+        List<String> jvmOptions = new ArrayList<>(
+                sharedJvmCount > 0
+                        ? JvmSizing.createSharedJvmOptions(scenario.countAllValidators(), sharedJvmCount)
+                        : JvmSizing.createValidatorOptions(scenario.countAllValidators()));
+        List<SharedJvm> sharedJvms =
+                Stream.generate(SharedJvm::new).limit(sharedJvmCount).toList();
         jvmOptions.addAll(extraJvmOptions);
         int basePort =
                 requestedBasePort != null ? requestedBasePort : LoopbackPorts.reservePorts(validatorPortCount + 1);
@@ -100,7 +111,10 @@ final class LocalRun implements AutoCloseable {
         startEmulators();
         LOGGER.info("starting validatorCount={} from basePort={}", scenario.countAllValidators(), basePort);
         for (int validatorIndex = 0; validatorIndex < scenario.countAllValidators(); validatorIndex++) {
-            startValidator(validatorIndex, jvmOptions);
+            startValidator(
+                    validatorIndex,
+                    jvmOptions,
+                    sharedJvmCount > 0 ? sharedJvms.get(validatorIndex % sharedJvmCount) : null);
         }
         Optional<ValidatorSupervisor> unreadySupervisor = waitUntilReady(
                 supervisors,
@@ -179,6 +193,7 @@ final class LocalRun implements AutoCloseable {
                 Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
         LOGGER.info("reading the orders up to position={}", findEndPosition());
         collectors.parallelStream().forEach(collector -> collector.collectResults(getResultsDirectory()));
+        supervisors.forEach(ValidatorSupervisor::stopSupervising);
         supervisors.parallelStream().forEach(ValidatorSupervisor::close);
         emulators.closeInputs();
         ValidatorProcesses.waitUntil(emulators::haveAllExited, EMULATOR_EXIT_TIMEOUT);
@@ -189,6 +204,7 @@ final class LocalRun implements AutoCloseable {
     public synchronized void close() {
         isClosed = true;
         loadShards.close();
+        supervisors.forEach(ValidatorSupervisor::stopSupervising);
         supervisors.forEach(ValidatorSupervisor::close);
         emulators.close();
         try {
@@ -251,7 +267,8 @@ final class LocalRun implements AutoCloseable {
         emulators.waitUntilReady(START_TIMEOUT);
     }
 
-    private synchronized void startValidator(int validatorIndex, List<String> jvmOptions) throws IOException {
+    private synchronized void startValidator(int validatorIndex, List<String> jvmOptions, @Nullable SharedJvm sharedJvm)
+            throws IOException {
         checkNotClosed();
         ValidatorSetup setup = new ValidatorSetup(
                 scenario,
@@ -262,7 +279,8 @@ final class LocalRun implements AutoCloseable {
                 addresses.get(validatorIndex).metricsAddress(),
                 ValidatorSetup.resolveOutputDirectory(outputDirectory, validatorIndex),
                 jvmOptions,
-                false);
+                false,
+                sharedJvm);
         supervisors.add(new ValidatorSupervisor(setup, clock));
     }
 

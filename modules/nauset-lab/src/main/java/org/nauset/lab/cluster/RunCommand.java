@@ -11,6 +11,7 @@ import org.nauset.admin.CommandException;
 import org.nauset.cli.aot.AotCacheWriter;
 import org.nauset.lab.check.MergeCommand;
 import org.nauset.lab.process.Directories;
+import org.nauset.lab.process.SharedJvm;
 import org.nauset.lab.recording.RecordOptions;
 import org.nauset.simulator.scenario.Scenario;
 import org.nauset.simulator.scenario.ScenarioFile;
@@ -51,12 +52,24 @@ public final class RunCommand implements Callable<Integer> {
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An option for each validator's JVM.")
     private List<String> jvmOptions = new ArrayList<>();
 
+    @Option(
+            names = "--jvm-count",
+            paramLabel = "N",
+            description = "Runs the validators in N shared JVMs, for profiling. Default: one JVM for each.")
+    private int sharedJvmCount;
+
     @Mixin
     private RecordOptions recordOptions;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = ScenarioFile.read(scenarioFile);
+        if (sharedJvmCount < 0) {
+            throw new CommandException("--jvm-count=%s must not be negative".formatted(sharedJvmCount));
+        }
+        if (sharedJvmCount > 0) {
+            SharedJvm.checkScenario(scenario);
+        }
         Path runScenarioFile = outputDirectory.toAbsolutePath().resolve("effective-scenario.json");
         removeEarlierRun(Files.exists(runScenarioFile));
         Files.createDirectories(outputDirectory);
@@ -67,7 +80,7 @@ public final class RunCommand implements Callable<Integer> {
         try (LocalRun run =
                 new LocalRun(scenario, runScenarioFile, outputDirectory, workDirectory, recordOptions.getStride())) {
             Runtime.getRuntime().addShutdownHook(new Thread(run::close));
-            run.startCluster(basePort, jvmOptions);
+            run.startCluster(basePort, jvmOptions, sharedJvmCount);
             run.runLoad();
             run.collectResults();
         }

@@ -79,6 +79,8 @@ public record MetricsSample(
                     Double.valueOf(line.substring(separatorIndex + 1)),
                     Double::sum);
         });
+        // A shared JVM does not count its files.
+        valuesBySeries.putIfAbsent(Column.OPEN_FILE_COUNT.metricName, 0.0);
         Map<Column, Long> values = new HashMap<>();
         for (Column column : Column.values()) {
             Double value = valuesBySeries.get(column.metricName);

@@ -9,7 +9,10 @@ import org.nauset.admin.jvm.ValidatorJvm;
 import org.nauset.lab.fault.LabValidatorMain;
 import org.nauset.simulator.scenario.FaultClock;
 
-/** One start of a validator: {@code nauset validator run}, or {@link LabValidatorMain} if its faults need that. */
+/**
+ * One start of a validator: {@code nauset validator run}, {@link LabValidatorMain} if its faults need that, or a part of
+ * a {@link SharedJvm}.
+ */
 final class ValidatorProcess {
     /** Undoing unsynced writes takes milliseconds; the rest is for a JVM that is still starting on a busy machine. */
     private static final Duration POWER_LOSS_TIMEOUT = Duration.ofSeconds(30);
@@ -23,6 +26,11 @@ final class ValidatorProcess {
     ValidatorProcess(ValidatorSetup setup) throws IOException {
         Path configFile = setup.layout().getValidatorConfigFile(setup.validatorIndex());
         needsOrigin = LabValidatorMain.isNeeded(setup.scenario(), setup.validatorIndex());
+        SharedJvm sharedJvm = setup.sharedJvm();
+        if (sharedJvm != null) {
+            process = sharedJvm.startValidator(setup);
+            return;
+        }
         process = needsOrigin
                 ? ValidatorJvm.createProcessBuilder(
                                 setup.jvmOptions(),

@@ -145,13 +145,20 @@ public final class ValidatorSupervisor implements AutoCloseable {
         return history.createReport(setup, clock, hasOrder);
     }
 
-    /** Kills the process. Idempotent. */
-    @Override
-    public void close() {
+    /** Leaves the process running. Its exit is no violation afterwards, which validators that share a JVM need. */
+    public void stopSupervising() {
         sampler.stopSampling();
         faultThread.interrupt();
         synchronized (this) {
             isClosed = true;
+        }
+    }
+
+    /** Kills the process. Idempotent. */
+    @Override
+    public void close() {
+        stopSupervising();
+        synchronized (this) {
             killProcess();
         }
     }

@@ -80,6 +80,19 @@ class ClusterRunTest {
     }
 
     @Test
+    void finalizesEverythingInSharedJvms() throws Exception {
+        Path output = directory.resolve("output");
+
+        JsonNode summary = startLab(
+                        "run", writeScenario("\"none\"", "", DRAIN_SECONDS), "--output-dir", output, "--jvm-count=2")
+                .waitForSummary();
+
+        assertEverythingFinalized(summary);
+        assertThat(summary.path("cpu_cores_per_validator").asDouble()).isPositive();
+        assertThat(output.resolve("validators/1/validator.log")).content().contains("validatorIndex=3 starts");
+    }
+
+    @Test
     void removesProcessesAndDataWhenTerminated() throws Exception {
         Path output = directory.resolve("output");
         Process run = startLab("run", writeScenario("\"none\"", "", DRAIN_SECONDS), "--output-dir", output)

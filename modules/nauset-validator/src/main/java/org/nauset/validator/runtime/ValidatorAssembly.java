@@ -47,7 +47,6 @@ import org.nauset.validator.monitoring.ConsensusMetrics;
 import org.nauset.validator.monitoring.EpochMetrics;
 import org.nauset.validator.monitoring.LatencyHistograms;
 import org.nauset.validator.monitoring.MonitoringServer;
-import org.nauset.validator.monitoring.ProcessMetrics;
 import org.nauset.validator.monitoring.ServiceMetrics;
 import org.nauset.validator.monitoring.StorageMetrics;
 import org.nauset.validator.monitoring.TransportMetrics;
@@ -182,7 +181,7 @@ final class ValidatorAssembly {
     private HealthChecks startMonitoring() {
         HealthChecks health = new HealthChecks(termination);
         resources.addCleanup(metrics);
-        resources.addCleanup(new ProcessMetrics(metrics));
+        resources.addCleanup(extensions.registerProcessMetrics(metrics));
         resources.addCleanup(new MonitoringServer(
                 config.network().metricsListenAddress(),
                 metrics::formatMetrics,

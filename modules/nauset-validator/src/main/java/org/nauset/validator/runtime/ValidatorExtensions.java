@@ -5,9 +5,11 @@ import java.util.List;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CoreSettings;
+import org.nauset.metrics.MetricRegistry;
 import org.nauset.storage.disk.Disk;
+import org.nauset.validator.monitoring.ProcessMetrics;
 
-/** Hooks for fault injection. The core is decorated in each epoch in which the validator votes; the defaults change nothing. */
+/** Hooks for the lab. The core is decorated in each epoch in which the validator votes; the defaults change nothing. */
 public interface ValidatorExtensions extends CoreDecorator {
     /** What production uses. */
     ValidatorExtensions NONE = new ValidatorExtensions() {};
@@ -31,6 +33,11 @@ public interface ValidatorExtensions extends CoreDecorator {
      */
     default long runStep() {
         return Long.MAX_VALUE;
+    }
+
+    /** Returns what the validator closes when it stops. */
+    default AutoCloseable registerProcessMetrics(MetricRegistry metrics) {
+        return new ProcessMetrics(metrics);
     }
 
     /** The interceptors see each authorized client call. */

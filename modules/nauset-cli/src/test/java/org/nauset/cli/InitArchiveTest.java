@@ -8,6 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.storage.LogStore;
+import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
@@ -79,6 +82,22 @@ class InitArchiveTest {
         runCommand(configFile, "init-archive").assertFailure("inside data_directory=");
         CommandResult.runCommand(directory, "", "validator", "import-archive", "--config", configFile, copyDirectory)
                 .assertFailure("inside data_directory=");
+    }
+
+    @Test
+    void restoresTheSameMarkerToAnArchiveOfRelease030() throws Exception {
+        Path fixture = Path.of("src/test/fixtures/release-0.3.0");
+        Path archiveDirectory = directory.resolve("archive");
+        Files.createDirectories(archiveDirectory.resolve("00000000"));
+        String lastFile = "00000000/" + FileKind.BLOCKS.formatName(3);
+        Files.copy(fixture.resolve("validators/0/archive/" + lastFile), archiveDirectory.resolve(lastFile));
+
+        LogStore.initializeArchive(StoreSettings.createDefaults(GenesisFile.read(fixture.resolve("genesis.json")), 0)
+                .withRetention(StoreSettings.UNLIMITED_RETENTION, new LocalDisk(archiveDirectory)));
+
+        String markerName = FileKind.ARCHIVE_MARKER.formatName(0);
+        assertThat(archiveDirectory.resolve(markerName))
+                .hasSameBinaryContentAs(fixture.resolve("validators/0/archive/" + markerName));
     }
 
     private CommandResult runCommand(Path configFile, String name) throws Exception {

@@ -30,7 +30,7 @@ import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.file.StoredRecord;
-import org.nauset.storage.history.Archive;
+import org.nauset.storage.history.ArchiveMarker;
 import org.nauset.storage.history.DataBlocks;
 import org.nauset.storage.history.History;
 import org.nauset.storage.history.HistoryStatus;
@@ -151,7 +151,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
      */
     public static void initializeArchive(StoreSettings settings) {
         try {
-            Archive.initializeArchive(settings);
+            ArchiveMarker.initializeMarker(settings);
         } catch (IOException exception) {
             throw new StorageException(
                     "cannot initialize archive_directory=" + settings.archiveDisk() + ": " + exception, exception);

@@ -64,6 +64,30 @@ class ArchiveTest extends StoreTestBase {
         assertThat(getArchiveStatus().problem()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"lostMarker", "damagedMarker", "outdatedMarker", "truncatedLastFile"})
+    void initializationGivesAnArchiveOfProtocolVersion4AMarkerOfFormat4(String fault) throws IOException {
+        StoreSettings settings = initializeArchive(1);
+        Path marker = archiveDisk.directory.resolve("000000000000.archive");
+        byte[] firstMarker = Files.readAllBytes(marker);
+        openStore(settings);
+        fixture.runRounds(1, 30);
+        closeStore();
+        fixture = null;
+        Files.delete(marker);
+        switch (fault) {
+            case "damagedMarker" -> Files.write(marker, new byte[firstMarker.length]);
+            case "outdatedMarker" -> Files.write(marker, firstMarker);
+            case "truncatedLastFile" ->
+                Files.write(archiveDisk.directory.resolve("00000000/000000000002.blocks"), new byte[0]);
+            default -> {}
+        }
+
+        ArchiveSetup.initializeArchive(dataDisk, settings, false);
+
+        assertThat(readMarkerVersion()).isEqualTo(4);
+    }
+
     @Test
     void writesTheSameFilesFromOwnUnitsAndFromShuffledBackfill() throws IOException {
         openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));

@@ -185,11 +185,16 @@ public final class StoreFiles {
      * @param lockedNumber that of a block file whose lock the caller holds, so that concurrent callers use different temporary files
      */
     public void upgradeArchiveMarker(long lockedNumber) throws IOException {
-        if (hasFile(FileKind.ARCHIVE_MARKER, 0) && readFormatVersion(FileKind.ARCHIVE_MARKER, 0) < FORMAT_VERSION) {
+        if (hasOutdatedArchiveMarker()) {
             publishFile(
                     createBuilder(FileKind.ARCHIVE_MARKER, 0, FORMAT_VERSION),
                     formatTemporaryName(FileKind.ARCHIVE_MARKER, lockedNumber));
         }
+    }
+
+    /** True if the directory has a marker that release 0.3.0 accepts, as it does a damaged one. */
+    public boolean hasOutdatedArchiveMarker() throws IOException {
+        return hasFile(FileKind.ARCHIVE_MARKER, 0) && readFormatVersion(FileKind.ARCHIVE_MARKER, 0) < FORMAT_VERSION;
     }
 
     private int readFormatVersion(FileKind kind, long number) throws IOException {

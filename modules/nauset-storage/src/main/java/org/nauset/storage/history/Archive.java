@@ -69,17 +69,6 @@ public final class Archive {
         isExpected = progress.expectsArchive();
     }
 
-    /** Creates the directory and its marker, unless it is an archive of this cluster already. */
-    public static void initializeArchive(StoreSettings settings) throws IOException {
-        StoreFiles files = StoreFiles.createForBlockFiles(Objects.requireNonNull(settings.archiveDisk()), settings);
-        if (!files.hasFile(FileKind.ARCHIVE_MARKER, 0)) {
-            try (Closeable _ = files.getDisk().acquireLock()) {
-                files.publishFile(files.createBuilder(FileKind.ARCHIVE_MARKER, 0));
-            }
-        }
-        files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
-    }
-
     /** The archive as a tier with timeouts, or no tier while it is unmounted or hung. */
     BlockTiers getTiers() {
         Mount current = mount;
@@ -232,7 +221,7 @@ public final class Archive {
                     .close();
         }
         if (root.hasFormat1Archive()) {
-            initializeArchive(context.settings);
+            ArchiveMarker.initializeMarker(context.settings);
         }
         checkMarker();
         isExpected = true;

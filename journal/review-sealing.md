@@ -38,5 +38,7 @@ Logs of running processes were not searched for plaintext.
   The libraries count these by member, but `nauset reader serve` does not export the count.
 - After a key's loss, nobody can prove that a key block is invalid. With one recipient the only other party is the sender, who could report `invalid` and disclose a valid payment later.
 - An idle process polls with the credentials of its last sender. If those are revoked, the polls fail, and another gateway of that context can seal for a retired key until the context verifies a newer checkpoint.
+  Fixed since: in Java and TypeScript the directory expires 20 s after the last successful poll or receipt, in Java also when a poll's credentials are refused, and only a quorum renews an expired one.
 - The first fetch's quorum can consist of liars and of honest validators that do not have the newest checkpoint yet.
 - If a removed member's name is given to a new member, the retry of an earlier payment to that name has other recipients, and is a conflict.
+  Fixed since: after a conflict, the HTTP gateway looks the key up with each earlier meaning of the names.

@@ -11,6 +11,8 @@ import type { Link, LinkPool } from "./link-pool.js";
 const MAX_EPOCH_PUBLICATIONS = 64;
 /** The time that one validator gets before the next is asked too. */
 const HEDGE_DELAY_MILLIS = 250;
+/** Several polls, so that one to a crashed validator delays no sender. */
+const MAX_AGE_MILLIS = 20_000;
 
 export class DirectoryCache {
   directory = KeyDirectory.EMPTY;
@@ -18,6 +20,7 @@ export class DirectoryCache {
   private height = 0n;
   /** The highest height of a verified header with another directory. */
   private requiredHeight = 0n;
+  private expiryMillis = -Infinity;
   private readonly notifier = new Notifier();
   private readonly busyLinks = new Set<Link>();
   private requestCount = 0;
@@ -35,6 +38,7 @@ export class DirectoryCache {
     if (height > this.height) {
       if (directoryDigest.equals(this.directory.digest)) {
         this.height = height;
+        this.extendExpiry();
         this.notifier.notifyAll();
       } else if (height > this.requiredHeight) {
         this.requiredHeight = height;
@@ -45,6 +49,22 @@ export class DirectoryCache {
   /** True if no verified header shows a later publication. */
   isCurrent(): boolean {
     return this.height >= this.requiredHeight;
+  }
+
+  /** True unless a quorum, or since then a steady series of polls and receipts, has confirmed the directory. */
+  isExpired(): boolean {
+    return this.cluster.clock.getMillis() >= this.expiryMillis;
+  }
+
+  /** Follows the answers of a quorum. */
+  renewExpiry(): void {
+    this.expiryMillis = this.cluster.clock.getMillis() + MAX_AGE_MILLIS;
+  }
+
+  private extendExpiry(): void {
+    if (!this.isExpired()) {
+      this.renewExpiry();
+    }
   }
 
   /** Asks one link after another until condition holds. */
@@ -119,6 +139,7 @@ export class DirectoryCache {
     if (height > this.height) {
       this.height = height;
       this.directory = directory;
+      this.extendExpiry();
       this.notifier.notifyAll();
     }
   }

@@ -21,9 +21,9 @@ const DIRECTORY_POLL_INTERVAL_MILLIS = 5_000;
 export class InstructionPreparer {
   readonly directoryCache: DirectoryCache;
   private readonly sealer: PayloadSealer;
-  private hasRefreshed = false;
+  private isPolling = false;
   private currentFetch: Promise<void> | undefined;
-  private firstRefresh: Promise<void> | undefined;
+  private expiryRefresh: Promise<void> | undefined;
   private runningRefresh: Promise<unknown> = Promise.resolve();
   private nextRefresh: Promise<void> | undefined;
 
@@ -39,8 +39,8 @@ export class InstructionPreparer {
 
   async prepareInstruction(request: Request): Promise<PreparedInstruction> {
     // One validator could present an old directory, whose keys a thief may hold.
-    if (request.isSealed && !this.hasRefreshed) {
-      await (this.firstRefresh ??= this.refreshFromQuorum().finally(() => (this.firstRefresh = undefined)));
+    if (request.isSealed && this.directoryCache.isExpired()) {
+      await (this.expiryRefresh ??= this.refreshFromQuorum().finally(() => (this.expiryRefresh = undefined)));
     }
     try {
       return await this.encodeInstruction(request);
@@ -136,8 +136,9 @@ export class InstructionPreparer {
           computeQuorumSize(channels.length),
         ),
       );
-      if (!this.hasRefreshed) {
-        this.hasRefreshed = true;
+      directoryCache.renewExpiry();
+      if (!this.isPolling) {
+        this.isPolling = true;
         startInterval(cluster.clock, DIRECTORY_POLL_INTERVAL_MILLIS, this.signal, () => directoryCache.askNextLink());
       }
     });

@@ -91,6 +91,18 @@ test("learns of a retirement while idle, although its own validator hides it", a
   assert.equal((await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }))).status, "final");
 });
 
+test("seals nothing after its polls have failed, until a quorum answers", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }));
+  cluster.setAllFaults({ errorCodes: { GetDirectory: "UNAVAILABLE" } });
+  await cluster.publishKey(1);
+  await cluster.clock.advanceTime(21_000);
+  await assert.rejects(cluster.waitForResult(gateway.submit({ payload, recipients: [1] })), { code: "UNAVAILABLE" });
+  cluster.setAllFaults({});
+  assert.equal((await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }))).status, "final");
+});
+
 test("addresses a member that was added a moment ago", async (context) => {
   const { cluster } = await createCluster(context);
   const gateway = await cluster.openGateway();

@@ -1,10 +1,13 @@
 package org.nauset.gateway;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.concurrent.GuardedFuture;
@@ -46,6 +49,30 @@ final class AddressedSubmitter {
                 isUnprepared(failure) ? prepareAndSubmit(key, instruction) : CompletableFuture.failedFuture(failure)));
     }
 
+    /**
+     * Answers a retry that conflicts with its key only because a recipient's name now denotes another member. It submits nothing.
+     *
+     * @param candidates the recipients that the retry's names have denoted in any epoch
+     * @param failure the answer unless it is a conflict, and the key has this content with one of the candidates
+     */
+    CompletableFuture<DurableSubmission> findWithOtherRecipients(
+            String key, Instruction instruction, Supplier<List<Set<Integer>>> candidates, Throwable failure) {
+        CompletableFuture<DurableSubmission> reply = CompletableFuture.failedFuture(failure);
+        if (!isConflict(failure)) {
+            return reply;
+        }
+        for (Set<Integer> recipients : candidates.get()) {
+            if (!recipients.equals(instruction.recipients())) {
+                Instruction earlier = new Instruction(instruction.payload(), recipients, instruction.isSealed(), null);
+                reply = reply.exceptionallyCompose(cause ->
+                        isConflict(cause) ? addRequest(key, earlier, null) : CompletableFuture.failedFuture(cause));
+            }
+        }
+        // The key's retention may have ended between the lookups.
+        return reply.exceptionallyCompose(
+                cause -> CompletableFuture.failedFuture(isUnprepared(cause) ? failure : cause));
+    }
+
     private CompletableFuture<DurableSubmission> prepareAndSubmit(String key, Instruction instruction) {
         if (!waitingPermits.tryAcquire()) {
             throw new ClientException(
@@ -74,7 +101,14 @@ final class AddressedSubmitter {
     }
 
     private static boolean isUnprepared(Throwable failure) {
-        return (failure instanceof CompletionException ? failure.getCause() : failure)
-                instanceof UnpreparedInstructionException;
+        return unwrapFailure(failure) instanceof UnpreparedInstructionException;
+    }
+
+    private static boolean isConflict(Throwable failure) {
+        return unwrapFailure(failure) instanceof KeyConflictException;
+    }
+
+    private static @Nullable Throwable unwrapFailure(Throwable failure) {
+        return failure instanceof CompletionException ? failure.getCause() : failure;
     }
 }

@@ -156,6 +156,20 @@ public final class DurableGateway implements AutoCloseable {
                 : rejectKey();
     }
 
+    /**
+     * Like {@link #submit(String, Instruction)}, for recipients that {@link #resolveRecipients} has derived from recipientList. A
+     * retry finds its outcome even if one of those names has since passed to another member. The payload must not change.
+     */
+    public CompletableFuture<DurableSubmission> submitToNames(
+            String idempotencyKey, Instruction instruction, String recipientList) {
+        return GuardedFuture.createCopy(submit(idempotencyKey, instruction)
+                .exceptionallyCompose(failure -> addressedSubmitter.findWithOtherRecipients(
+                        idempotencyKey,
+                        instruction,
+                        () -> RecipientNames.listResolutions(client, recipientList),
+                        failure)));
+    }
+
     /** See {@link RecipientNames#resolveRecipients}. */
     public CompletableFuture<Set<Integer>> resolveRecipients(String list) {
         return RecipientNames.resolveRecipients(client, credentials, list);

@@ -30,6 +30,7 @@ import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.OpenedPayload;
 
@@ -164,6 +165,38 @@ class SealedInstructionTest extends GatewayFixture {
         assertThat(waitForOutcome(gateway.submit("k", SEALED))).isEqualTo(outcome);
         assertThatThrownBy(() -> waitForResult(gateway.submit("k2", SEALED)))
                 .hasMessageContainingAll("MALFORMED", "memberIndex=2 is not a member");
+    }
+
+    @Test
+    void aPaidKeyIsAnsweredAfterItsRecipientsNameHasPassedToAnotherMember() throws Exception {
+        DurableGateway gateway = openActiveGateway("a");
+        Committee committee = cluster.getContext().getCommittee();
+        String name = committee.members().get(2).name();
+        Outcome outcome = waitForOutcome(gateway.submitToNames("k", SEALED, name));
+        Member added = SampleChange.createMember(4);
+        Member namesake = new Member(
+                4,
+                name,
+                added.peerAddress(),
+                added.clientAddress(),
+                added.validatorPublicKey(),
+                added.memberPublicKey(),
+                false);
+        EpochProof proof = cluster.createEpochProof(
+                new ProposalBuilder(committee, 0)
+                        .removeMember(2)
+                        .putMember(namesake)
+                        .build(),
+                4);
+        cluster.getValidators().forEach(validator -> validator.setEpochProofs(proof));
+        waitForOutcome(gateway.submit("public", PAYMENT));
+        waitUntil(() -> cluster.getContext().getCommittee().epoch() == 1);
+        Instruction retry = Instruction.createSealed(PAYMENT, waitForResult(gateway.resolveRecipients(name)));
+
+        assertThat(retry.recipients()).containsExactly(4);
+        assertThat(waitForOutcome(gateway.submitToNames("k", retry, name))).isEqualTo(outcome);
+        assertConflict(gateway.submitToNames("k", retry, "index:4"));
+        assertConflict(gateway.submitToNames("k", Instruction.createSealed(createPayload(0), Set.of(4)), name));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The verified key directory of one ClientContext. A sender must learn of a retired key before it seals for it, although f
  * validators lie. So a quorum is asked before the first sealing. After that, each receipt's checkpoint shows whether
- * it is current, and only a process that has stopped sealing asks a random validator every few seconds.
+ * it is current, and only a process that has stopped sealing asks a random validator every few seconds. If neither has
+ * succeeded for MAX_AGE, or a poll's credentials are refused, the next sender asks a quorum again with its own credentials.
  *
  * <p>Thread-safe; no method blocks. A future fails with a ClientException, and its dependents must not block.
  */
@@ -39,11 +41,15 @@ public final class KeyDirectoryClient {
     private static final int MAX_FAILURE_COUNT = 4;
     private static final long POLL_INTERVAL_MILLIS = 5000;
 
+    /** Several polls, so that one to a crashed validator delays no sender. */
+    static final Duration MAX_AGE = Duration.ofMillis(4 * POLL_INTERVAL_MILLIS);
+
     /** The validator that has sent a checkpoint may be a few milliseconds ahead of the others, so each is asked repeatedly. */
     private static final QuerySchedule FETCH_SCHEDULE =
             new QuerySchedule(500, QuerySchedule.NEVER, 100, MAX_FAILURE_COUNT);
 
     private final ClientContext context;
+    private final LongSupplier nanoClock;
     private final AtomicReference<KeyDirectory> directory = new AtomicReference<>(KeyDirectory.EMPTY);
     private final AtomicInteger requestedVersion = new AtomicInteger();
     private final SharedFetch versionFetch = new SharedFetch(this::runVersionFetch);
@@ -54,12 +60,21 @@ public final class KeyDirectoryClient {
     /** Those of a sender since the last poll was due, or null if there is none. An earlier sender may be revoked by now. */
     private final AtomicReference<@Nullable Credentials> recentSender = new AtomicReference<>();
 
+    /** Until then, senders may seal without asking a quorum. */
+    private volatile long expiryNanos;
+
     private volatile boolean isPolling;
     private volatile boolean isClosed;
 
     /** Use {@link ClientContext#getKeyDirectoryClient}. */
     public KeyDirectoryClient(ClientContext context) {
+        this(context, System::nanoTime);
+    }
+
+    KeyDirectoryClient(ClientContext context, LongSupplier nanoClock) {
         this.context = context;
+        this.nanoClock = nanoClock;
+        expiryNanos = nanoClock.getAsLong();
     }
 
     /** The longest verified prefix, which may be old. */
@@ -109,7 +124,7 @@ public final class KeyDirectoryClient {
         }
         BlockHeader header = context.getVerifier().getNewestHeader();
         KeyDirectory known = getDirectory();
-        return isPolling && coversHeader(known, header) ? known : null;
+        return !isExpired() && coversHeader(known, header) ? known : null;
     }
 
     private KeyDirectory runVersionFetch(Credentials credentials) {
@@ -119,8 +134,11 @@ public final class KeyDirectoryClient {
     }
 
     private KeyDirectory runCurrentFetch(Credentials credentials) {
-        if (!isPolling) {
+        if (isExpired()) {
             downloadFromQuorum(credentials);
+            renewExpiry();
+        }
+        if (!isPolling) {
             isPolling = true;
             schedulePoll(credentials);
         }
@@ -205,13 +223,19 @@ public final class KeyDirectoryClient {
         BlockHeader header = context.getVerifier().getNewestHeader();
         // A newer header alone does not suffice: a reader may be replaying old blocks.
         if (sender != null && !Objects.equals(header, earlierHeader) && coversHeader(getDirectory(), header)) {
+            extendExpiry();
             schedulePoll(sender);
             return;
         }
         Credentials credentials = Objects.requireNonNullElse(sender, earlierCredentials);
         poll.requestRun(credentials).whenComplete((result, failure) -> {
-            if (failure != null) {
+            if (failure == null) {
+                extendExpiry();
+            } else {
                 LOGGER.debug("A poll of the key directory has failed", failure);
+                if (SharedFetch.isCredentialsError(failure)) {
+                    expiryNanos = nanoClock.getAsLong();
+                }
             }
             schedulePoll(credentials);
         });
@@ -226,6 +250,21 @@ public final class KeyDirectoryClient {
             return downloadDirectory(connection)
                     .orTimeout(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
                     .join();
+        }
+    }
+
+    private boolean isExpired() {
+        return nanoClock.getAsLong() - expiryNanos >= 0;
+    }
+
+    private void renewExpiry() {
+        expiryNanos = nanoClock.getAsLong() + MAX_AGE.toNanos();
+    }
+
+    /** One validator or one checkpoint cannot end an expiry. */
+    private void extendExpiry() {
+        if (!isExpired()) {
+            renewExpiry();
         }
     }
 

@@ -2,6 +2,7 @@ package org.nauset.client.sealing;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,7 +14,6 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.envelope.Attributes;
-import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -34,15 +34,34 @@ public final class RecipientNames {
             ClientContext context, Credentials credentials, String list) {
         try {
             List<String> names = parseList(list);
-            EpochChain chain = context.getEpochChain();
-            return names.stream().allMatch(name -> findIndex(chain, name) != UNKNOWN)
-                    ? CompletableFuture.completedFuture(resolveNames(chain, names))
+            List<Epoch> epochs = context.getEpochChain().getEpochs();
+            return areKnown(epochs, names)
+                    ? CompletableFuture.completedFuture(resolveNames(epochs, names))
                     : context.getKeyDirectoryClient()
                             .fetchConfirmedDirectory(credentials)
-                            .thenApply(directory -> resolveNames(context.getEpochChain(), names));
+                            .thenApply(directory ->
+                                    resolveNames(context.getEpochChain().getEpochs(), names));
         } catch (ClientException exception) {
             return CompletableFuture.failedFuture(exception);
         }
+    }
+
+    /**
+     * The distinct results that {@link #resolveRecipients} has had for list in any epoch, the newest first. There are several if a
+     * name has passed to another member.
+     */
+    public static List<Set<Integer>> listResolutions(ClientContext context, String list) {
+        List<String> names = parseList(list);
+        List<Epoch> epochs = context.getEpochChain().getEpochs();
+        Set<Set<Integer>> resolutions = new LinkedHashSet<>();
+        for (int epochCount = epochs.size(); epochCount > 0; epochCount--) {
+            try {
+                resolutions.add(resolveNames(epochs.subList(0, epochCount), names));
+            } catch (ClientException exception) {
+                // The list was refused in that epoch, so no instruction has it.
+            }
+        }
+        return List.copyOf(resolutions);
     }
 
     /** @throws ClientException MALFORMED unless list has 1 to 8 comma-separated elements that can each name a member */
@@ -60,10 +79,14 @@ public final class RecipientNames {
         return names;
     }
 
-    private static Set<Integer> resolveNames(EpochChain chain, List<String> names) {
+    private static boolean areKnown(List<Epoch> epochs, List<String> names) {
+        return names.stream().allMatch(name -> findIndex(epochs, name) != UNKNOWN);
+    }
+
+    private static Set<Integer> resolveNames(List<Epoch> epochs, List<String> names) {
         Set<Integer> indexes = new TreeSet<>();
         for (String name : names) {
-            int index = findIndex(chain, name);
+            int index = findIndex(epochs, name);
             if (index == UNKNOWN) {
                 throw new ClientException(
                         ErrorCode.MALFORMED,
@@ -74,13 +97,13 @@ public final class RecipientNames {
         return indexes;
     }
 
-    private static int findIndex(EpochChain chain, String name) {
+    private static int findIndex(List<Epoch> epochs, String name) {
         Matcher matcher = INDEX_FORMAT.matcher(name);
         if (matcher.matches()) {
             int index = Integer.parseInt(matcher.group(1));
             return index < Member.MAX_MEMBER_COUNT ? index : UNKNOWN;
         }
-        for (Epoch epoch : Lists.reverse(chain.getEpochs())) {
+        for (Epoch epoch : Lists.reverse(epochs)) {
             List<Integer> indexes = epoch.committee().members().stream()
                     .filter(member -> member.name().equals(name))
                     .map(Member::memberIndex)

@@ -67,7 +67,7 @@ final class SharedFetch implements AutoCloseable {
         return new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
     }
 
-    private static boolean isCredentialsError(Throwable failure) {
+    static boolean isCredentialsError(Throwable failure) {
         return failure.getCause() instanceof ClientException error
                 && (error.getCode() == ErrorCode.REVOKED || error.getCode() == ErrorCode.NOT_ENROLLED);
     }

@@ -116,6 +116,10 @@ public final class FakeLedger {
         return blocks;
     }
 
+    public synchronized void revokeClient(Digest clientId) {
+        findClient(clientId).isRevoked = true;
+    }
+
     synchronized ClientState findClient(Digest clientId) {
         return clients.get(clientId);
     }

@@ -397,6 +397,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getDirectory(GetDirectoryRequest request, StreamObserver<DirectoryPage> responses) {
+        if (refuseRevokedGateway(responses)) {
+            return;
+        }
         replyOnce(
                 responses,
                 () -> Optional.of(findNewestBlock()
@@ -528,8 +531,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getStatus(GetStatusRequest request, StreamObserver<ValidatorStatus> responses) {
-        if (behavior != Behavior.SILENT && CALLER.get().role() == CallerRole.GATEWAY && findCaller().isRevoked) {
-            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.REVOKED, "test")));
+        if (refuseRevokedGateway(responses)) {
             return;
         }
         if (failingStatusCount.getAndDecrement() > 0) {
@@ -804,5 +806,13 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
             call.close(ApiErrors.toStatus(error), ApiErrors.toTrailers(error));
             return new ServerCall.Listener<>() {};
         }
+    }
+
+    private boolean refuseRevokedGateway(StreamObserver<?> responses) {
+        if (behavior != Behavior.SILENT && CALLER.get().role() == CallerRole.GATEWAY && findCaller().isRevoked) {
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.REVOKED, "test")));
+            return true;
+        }
+        return false;
     }
 }

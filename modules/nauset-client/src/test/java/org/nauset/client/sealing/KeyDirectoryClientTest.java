@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.client.ClientException;
+import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
@@ -107,6 +109,35 @@ class KeyDirectoryClientTest extends SealingFixture {
 
         waitUntil(() -> getClient().getDirectory().getVersion() == 3);
         assertThat(waitForOutcome(gateway.submit(SEALED)).status()).isEqualTo(Outcome.Status.FINAL);
+    }
+
+    @Test
+    void pollsWithARevokedKeyHideNoRetirementFromAnotherGateway() {
+        Credentials revoked = cluster.getGatewayCredentials(0);
+        keyrings.orderKey(1, false);
+        Gateway other = cluster.openGateway(1);
+        getClient().fetchCurrentDirectory(revoked).join();
+        cluster.getLedger().revokeClient(revoked.getClientId());
+        keyrings.orderKey(2, true);
+        waitUntil(() -> getClient().findCurrentDirectory(revoked) == null);
+
+        assertThat(other.sealInstruction(SEALED).attributes().getDirectoryVersion())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void anExpiredDirectoryIsNotSealedWith() {
+        AtomicLong nowNanos = new AtomicLong();
+        KeyDirectoryClient client = new KeyDirectoryClient(cluster.getContext(), nowNanos::get);
+        Credentials credentials = cluster.getGatewayCredentials(0);
+        client.fetchCurrentDirectory(credentials).join();
+        // Without polls and fetches, only the expiry can change the result.
+        client.close();
+        assertThat(client.findCurrentDirectory(credentials)).isNotNull();
+        nowNanos.addAndGet(KeyDirectoryClient.MAX_AGE.toNanos());
+
+        assertThatThrownBy(() -> ClientException.joinCall(client.fetchCurrentDirectory(credentials)))
+                .hasMessageContainingAll("UNAVAILABLE", "closed");
     }
 
     /** The replay verifies one newer checkpoint per second, and does not reach the retirement within the timeout. */

@@ -127,7 +127,7 @@ final class InstructionResource implements HttpService.Resource {
             throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
         }
         body.lowerLimit(payload, gateway.getMaxPayloadBytes(instruction));
-        return gateway.submit(key, instruction);
+        return gateway.submitToNames(key, instruction, recipientList);
     }
 
     private static @Nullable Outcome waitForOutcome(DurableSubmission submission, int waitSeconds)

@@ -36,11 +36,19 @@ import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
- * The core of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. A member
+ * The core of an observer, or of a validator that does not vote in its epoch. It downloads blocks from the committee, and signs nothing. A member
  * that has lost its signing record recovers it here, so that it can vote as soon as a change gives it shares.
  */
 public final class FollowerCore implements EpochCore {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
+
+    public enum Kind {
+        /** A member without shares, or a joining validator. */
+        VALIDATOR,
+        /** A removed validator, to which peers serve no further block. */
+        RETIRED,
+        OBSERVER
+    }
 
     private final CoreContext context;
     private final ReplicatedState state;
@@ -52,11 +60,10 @@ public final class FollowerCore implements EpochCore {
     private final Synchronizer synchronizer;
     private final MaintenanceCheck maintenance;
     private final @Nullable RecoveryProtocol recovery;
-    private final boolean isRetired;
+    private final Kind kind;
     private final boolean hasEarlierChain;
 
     /**
-     * @param isRetired true for a removed validator, to which peers serve no further block
      * @param earlierChain the chain of an earlier epoch, if a retired validator has not obtained that epoch's last block
      */
     public FollowerCore(
@@ -64,9 +71,9 @@ public final class FollowerCore implements EpochCore {
             CoreSettings settings,
             CorePorts ports,
             Ledger ledger,
-            boolean isRetired,
+            Kind kind,
             @Nullable CertifiedChain earlierChain) {
-        this.isRetired = isRetired;
+        this.kind = kind;
         hasEarlierChain = earlierChain != null;
         context = new CoreContext(cluster, settings, null, ports, new PeerOutbox(ports.network(), ports.clock()));
         Committee committee = cluster.getCommittee();
@@ -85,6 +92,10 @@ public final class FollowerCore implements EpochCore {
         historyReports = new HistoryReports(context);
         maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
         synchronizer = new Synchronizer(context, chain, peerHeights, historyReports);
+        if (kind == Kind.VALIDATOR && context.getOwnIndex() < 0) {
+            // A joining validator's sources need their capacity for the newest blocks.
+            synchronizer.disableBackfill();
+        }
     }
 
     @Override
@@ -120,7 +131,7 @@ public final class FollowerCore implements EpochCore {
         }
         store.runMaintenance(context.getNowMillis());
         maintenance.refreshStatusIfDue(/* isMuted= */ false);
-        if (isRetired) {
+        if (kind == Kind.RETIRED) {
             return context.getNowMillis() + MAINTENANCE_INTERVAL_MILLIS;
         }
         long deadlineMillis = Math.min(synchronizer.runStep(), recovery == null ? Long.MAX_VALUE : recovery.runStep());
@@ -157,7 +168,7 @@ public final class FollowerCore implements EpochCore {
     public CoreStatus getStatus() {
         List<Long> zeros = Collections.nCopies(context.getValidatorCount(), 0L);
         return new CoreStatus(
-                CoreStatus.Phase.CATCHING_UP,
+                getPhase(),
                 signing.getLastRound(),
                 chain.getCertifiedHeight(),
                 chain.getDecidedHeight(),
@@ -178,6 +189,13 @@ public final class FollowerCore implements EpochCore {
                 0,
                 zeros,
                 Map.of());
+    }
+
+    /** An observer knows that it keeps up only while f + 1 validators report their heights. */
+    private CoreStatus.Phase getPhase() {
+        return kind == Kind.OBSERVER && peerHeights.getClusterHeight() > 0 && !synchronizer.isFarBehind()
+                ? CoreStatus.Phase.ACTIVE
+                : CoreStatus.Phase.CATCHING_UP;
     }
 
     private final class ChainListener implements CertifiedChain.Listener {

@@ -41,6 +41,7 @@ import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.protocol.version.ProtocolRules;
 import org.slf4j.Logger;
@@ -90,7 +91,7 @@ public final class EpochRunner {
     /**
      * Reads the stored proofs.
      *
-     * @param settings by committee; their validator index is the member index
+     * @param settings by committee; their validator index is the member index, or {@link Member#OBSERVER_INDEX}
      * @param importedProofs in ascending order of epoch
      * @throws MalformedException if a proof is invalid, or if the store is in an epoch without one
      */

@@ -79,8 +79,7 @@ final class EpochSession implements TaskRunner {
         }
         if (prepared.keys() == null || signing.getEpoch() > getNumber()) {
             decorator = CoreDecorator.NONE;
-            core = new FollowerCore(
-                    cluster, settings, corePorts, context.ledger(), isRemovedFrom(epoch.committee()), earlierChain);
+            core = new FollowerCore(cluster, settings, corePorts, context.ledger(), selectFollowerKind(), earlierChain);
         } else {
             decorator = votingDecorator;
             core = new ConsensusCore(
@@ -232,7 +231,9 @@ final class EpochSession implements TaskRunner {
 
     EpochStatus.Role getRole() {
         StartRecord start = getCertifiedChange().start();
-        if (isRetired()) {
+        if (context.isObserver()) {
+            return EpochStatus.Role.OBSERVER;
+        } else if (isRetired()) {
             return EpochStatus.Role.RETIRED;
         } else if (findPeerIndex(context.ownMemberIndex()) < 0) {
             return EpochStatus.Role.JOINING;
@@ -246,6 +247,13 @@ final class EpochSession implements TaskRunner {
 
     boolean isRetired() {
         return isRemovedFrom(context.proofs().getChain().getNewest().committee());
+    }
+
+    private FollowerCore.Kind selectFollowerKind() {
+        if (context.isObserver()) {
+            return FollowerCore.Kind.OBSERVER;
+        }
+        return isRemovedFrom(epoch.committee()) ? FollowerCore.Kind.RETIRED : FollowerCore.Kind.VALIDATOR;
     }
 
     private boolean isRemovedFrom(Committee committee) {

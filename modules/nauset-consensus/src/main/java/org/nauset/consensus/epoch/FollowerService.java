@@ -19,9 +19,6 @@ import org.nauset.protocol.encoding.ByteReader;
  */
 final class FollowerService {
     private static final long STATUS_INTERVAL_MILLIS = 500;
-    /** About this many validators announce a block to each joining one. */
-    private static final int ANNOUNCER_COUNT = 8;
-
     /** Under the standard load, 86 joining validators need 1.2 GB/s, or 28 MB/s from each of 43 sources. */
     private static final long SERVED_BYTES_PER_MILLISECOND = 48 << 10;
 
@@ -69,12 +66,10 @@ final class FollowerService {
         } else if (chain.getCertifiedHeight() > announcedHeight
                 && session.getCertifiedChange().start() != null) {
             // The next epoch's first quorum may need the joining validators, so they learn of each block at once.
-            // The announcers rotate, which saves statuses and keeps the nearest one from serving every block.
-            int announcerStride = Math.max(1, session.getCommittee().getValidatorCount() / ANNOUNCER_COUNT);
-            long rotation = chain.getCertifiedHeight() + ownIndex;
             session.getCertifiedChange().getStart().proposal().committee().members().stream()
                     .filter(member -> session.isVoting() && session.findPeerIndex(member.memberIndex()) < 0)
-                    .filter(member -> (rotation + member.memberIndex()) % announcerStride == 0)
+                    .filter(member -> PeerStatus.isAnnouncer(
+                            session.getCommittee(), ownIndex, member.memberIndex(), chain.getCertifiedHeight()))
                     .forEach(member -> sendStatus(member.memberIndex(), session));
         }
         announcedHeight = chain.getCertifiedHeight();

@@ -20,6 +20,10 @@ record RunnerContext(
         StaleEnvelopeFilter envelopes,
         PeerDirectory directory,
         RunnerPorts ports) {
+    boolean isObserver() {
+        return ownMemberIndex == Member.OBSERVER_INDEX;
+    }
+
     CoreSettings createSettings(Committee committee) {
         return settings.apply(committee).withEpoch(committee.epoch(), committee.findCommitteeIndex(ownMemberIndex));
     }

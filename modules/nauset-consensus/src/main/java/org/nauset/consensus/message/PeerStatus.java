@@ -3,6 +3,7 @@ package org.nauset.consensus.message;
 import java.util.BitSet;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 
 /**
@@ -14,6 +15,19 @@ import org.nauset.protocol.genesis.Genesis;
 public record PeerStatus(
         long certifiedHeight, long snapshotHeight, long firstRetainedHeight, long recipientRound, BitSet knownForkers)
         implements PeerMessage {
+
+    /** About this many validators announce a block to each follower. */
+    private static final int ANNOUNCER_COUNT = 8;
+
+    /**
+     * Whether a validator sends its status to a follower as soon as it has certified height. The announcers rotate, which saves
+     * statuses and keeps the nearest one from serving every block.
+     */
+    public static boolean isAnnouncer(Committee committee, int memberIndex, int followerMemberIndex, long height) {
+        return (height + memberIndex + followerMemberIndex)
+                        % Math.max(1, committee.getValidatorCount() / ANNOUNCER_COUNT)
+                == 0;
+    }
 
     static PeerStatus read(ByteReader reader) {
         return new PeerStatus(

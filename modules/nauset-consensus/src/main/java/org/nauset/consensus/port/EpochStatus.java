@@ -23,6 +23,8 @@ public record EpochStatus(
         /** It is in the committee but only follows blocks: it has no shares of this epoch, or has entered a later one. */
         OBSERVING,
         /** It has been removed. It serves its history to peers, and nothing to clients. */
-        RETIRED
+        RETIRED,
+        /** It is an observer: it belongs to no committee, and follows the blocks of every epoch. */
+        OBSERVER
     }
 }

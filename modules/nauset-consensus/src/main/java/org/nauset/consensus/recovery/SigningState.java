@@ -118,6 +118,14 @@ public final class SigningState {
                 .saveRecord(store);
     }
 
+    /** For a store that an observer fills. No mark can be removed from it: a validator that starts on it always recovers. */
+    public static void eraseRecord(ValidatorStore store) {
+        SigningState state = new SigningState(store);
+        if (state.getMode() != Mode.RECOVERING) {
+            state.content.withoutRecord().saveRecord(store);
+        }
+    }
+
     /** Declares a marked disk to be the original. Returns false, with no change, if it is known to have lost data. */
     public static boolean removeMark(ValidatorStore store) {
         SigningState state = new SigningState(store);

@@ -184,7 +184,7 @@ final class Backfill {
             return LongRanges.EMPTY;
         }
         searchingSinceMillis = Math.min(searchingSinceMillis, context.getNowMillis());
-        if (peerHeights.getClaimCount() < committee.getValidatorCount() - 1
+        if (peerHeights.getClaimCount() < committee.getValidatorCount() - (context.getOwnIndex() < 0 ? 0 : 1)
                 && context.getNowMillis() - searchingSinceMillis < PEER_TIMEOUT_MILLIS) {
             return missingHeights.intersect(unobtainableHeights);
         }

@@ -15,7 +15,7 @@ import org.nauset.protocol.encoding.Bytes;
  * Cuts snapshots into chunks, and keeps a superseded one in memory while peers download it. A peer holds one lease, which
  * only its request for the next chunk renews and which no other peer can end. See journal/snapshot-leases.md.
  */
-final class SnapshotLeases {
+public final class SnapshotLeases {
     /** New downloads never join the older one, so its leases end within one timeout per chunk. */
     private static final int MAX_LEASED_SNAPSHOT_COUNT = 2;
 
@@ -31,12 +31,12 @@ final class SnapshotLeases {
     /** By the height of a leased snapshot, until when the blocks above it are needed. */
     private final NavigableMap<Long, Long> retentionEndsMillis = new TreeMap<>();
 
-    SnapshotLeases(Supplier<@Nullable Snapshot> newestSnapshot, long timeoutMillis) {
+    public SnapshotLeases(Supplier<@Nullable Snapshot> newestSnapshot, long timeoutMillis) {
         this.newestSnapshot = newestSnapshot;
         this.timeoutMillis = timeoutMillis;
     }
 
-    void expireLeases(long nowMillis) {
+    public void expireLeases(long nowMillis) {
         leasesByPeer.values().removeIf(lease -> nowMillis >= lease.expiryMillis());
         retentionEndsMillis.values().removeIf(endMillis -> nowMillis >= endMillis);
     }
@@ -47,7 +47,7 @@ final class SnapshotLeases {
     }
 
     /** Copies no bytes. */
-    SnapshotReply serveChunk(int peer, SnapshotRequest request, long nowMillis) {
+    public SnapshotReply serveChunk(int peer, SnapshotRequest request, long nowMillis) {
         Lease lease = leasesByPeer.remove(peer);
         int offset = request.offset();
         Snapshot snapshot = null;

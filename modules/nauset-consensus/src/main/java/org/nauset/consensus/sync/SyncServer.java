@@ -47,7 +47,7 @@ public final class SyncServer {
     private int openTaskCount;
 
     /** Encoding megabytes would stall the consensus thread, so the worker does it (journal/flooding.md). */
-    private record Reply(PeerMessage message, Bytes encoded, long costBytes) {
+    public record Reply(PeerMessage message, Bytes encoded, long costBytes) {
         Reply(PeerMessage message, long costBytes) {
             this(message, message.encode(), costBytes);
         }
@@ -70,7 +70,7 @@ public final class SyncServer {
     }
 
     public void handleBlockRequest(int peer, BlockRequest request) {
-        waitingRequests.put(peer, () -> startReply(peer, () -> readBlocks(request)));
+        waitingRequests.put(peer, () -> startReply(peer, () -> readBlocks(archive, request)));
     }
 
     /** The peer is told that there is no snapshot if it is above maxHeight. */
@@ -129,7 +129,7 @@ public final class SyncServer {
     }
 
     /** Whole blocks up to the reply size. Only the first is split, if it alone exceeds that size. */
-    private Reply readBlocks(BlockRequest request) {
+    public static Reply readBlocks(BlockArchive archive, BlockRequest request) {
         List<BlockReply.Part> parts = new ArrayList<>();
         long replyBytes = 0;
         while (parts.size() < request.blockCount() && replyBytes < PeerMessage.SYNC_REPLY_BYTES) {

@@ -42,6 +42,7 @@ public final class Synchronizer {
     private long throttledUntilMillis = Long.MIN_VALUE;
     private long nextBackfillMillis = Long.MIN_VALUE;
     private long nextPollMillis = Long.MIN_VALUE;
+    private boolean isBackfillEnabled = true;
 
     /** For a process that has no DAG. */
     public Synchronizer(CoreContext context, CertifiedChain chain, PeerHeights peerHeights, HistoryReports reports) {
@@ -65,6 +66,10 @@ public final class Synchronizer {
         snapshots = new SnapshotSynchronizer(context, chain, peerHeights, sources, policy);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
         blocks = new BlockSynchronizer(context, chain, sources, policy, blockDownloads, backfill);
+    }
+
+    public void disableBackfill() {
+        isBackfillEnabled = false;
     }
 
     /** Call after the store is replayed. */
@@ -155,8 +160,7 @@ public final class Synchronizer {
             sources.listCandidates().forEach(blocks::requestBlocks);
         }
 
-        // A joining validator's sources need their capacity for the newest blocks.
-        if (!policy.hasUnitsInFlight() && context.getOwnIndex() >= 0) {
+        if (!policy.hasUnitsInFlight() && isBackfillEnabled) {
             startBackfill(backlogBytes);
         }
     }

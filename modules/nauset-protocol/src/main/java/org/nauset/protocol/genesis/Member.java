@@ -24,6 +24,9 @@ public record Member(
     /** Limit of the members that a cluster can ever have had. */
     public static final int MAX_MEMBER_COUNT = 4096;
 
+    /** Stands for an observer wherever a validator index is expected. No committee ever assigns it. */
+    public static final int OBSERVER_INDEX = MAX_MEMBER_COUNT;
+
     private static final int MAX_TEXT_BYTES = 1024;
 
     public Member {

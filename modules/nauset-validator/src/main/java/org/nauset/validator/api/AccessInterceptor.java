@@ -52,6 +52,9 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry(
                     "ReadInbox",
                     new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
+            Map.entry(
+                    "Synchronize",
+                    new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
             Map.entry("GetInboxHead", new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.QUERIES)),
             Map.entry("GetDirectory", STATUS_QUERY),
             Map.entry("GetGateway", HISTORY_QUERY),
@@ -69,6 +72,21 @@ final class AccessInterceptor implements ServerInterceptor {
 
     /** What the readers of a removed member need to finish its inbox. The first two check the cause of a revocation themselves. */
     private static final Set<String> INBOX_METHODS = Set.of("ReadInbox", "GetInboxHead", "GetDirectory", "GetEpochs");
+
+    /** The calls that the stored blocks can answer. */
+    private static final Set<String> OBSERVER_METHODS = Set.of(
+            "ReadEntries",
+            "ReadInbox",
+            "GetInboxHead",
+            "GetDirectory",
+            "GetGateway",
+            "ListClients",
+            "FindReceipt",
+            "FindTime",
+            "WatchReceipts",
+            "GetReceipt",
+            "GetStatus",
+            "GetEpochs");
 
     private final CallerAuthenticator authenticator;
     private final ApiContext context;
@@ -151,6 +169,11 @@ final class AccessInterceptor implements ServerInterceptor {
 
     private void authorizeCall(CallSession session, MethodDescriptor<?, ?> method) throws RefusalException {
         AccessRule rule = Objects.requireNonNull(RULES_BY_METHOD.get(method.getBareMethodName()));
+        if (context.isObserver() && !OBSERVER_METHODS.contains(method.getBareMethodName())) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN,
+                    "method=" + method.getFullMethodName() + " needs a validator, and this is an observer");
+        }
         CallerRole role = session.caller().role();
         if (!rule.roles().contains(role)) {
             throw new RefusalException(

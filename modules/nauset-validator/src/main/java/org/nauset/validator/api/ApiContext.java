@@ -2,17 +2,21 @@ package org.nauset.validator.api;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 
 /**
  * The parts of a validator that the client API uses. All are thread-safe.
  *
+ * @param observerPublicKey null for a validator. An observer has {@link Member#OBSERVER_INDEX}, and its queues stay empty.
  * @param statusSupplier called on network threads for every Submit request, so it must be cheap and must not block
  * @param failureHandler receives an unexpected exception of a call or of the block feed, and stops the validator
  */
@@ -20,6 +24,7 @@ public record ApiContext(
         Genesis genesis,
         SigningContext signingContext,
         int validatorIndex,
+        @Nullable Bytes observerPublicKey,
         SubmissionQueue submissionQueue,
         NonceQueue nonceQueue,
         EntryOwners entryOwners,
@@ -28,6 +33,10 @@ public record ApiContext(
         Supplier<ServiceStatus> statusSupplier,
         EpochService epochs,
         Consumer<Throwable> failureHandler) {
+
+    boolean isObserver() {
+        return observerPublicKey != null;
+    }
 
     ServiceStatus getStatus() {
         return statusSupplier.get();

@@ -109,6 +109,8 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .addService(RequestParsing.wrapService(ServerInterceptors.intercept(service, interceptors)))
                 .addService(RequestParsing.wrapService(
                         ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors)))
+                .addService(RequestParsing.wrapService(
+                        ServerInterceptors.intercept(new SyncService(context, feed, executors), interceptors)))
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)
@@ -178,6 +180,14 @@ public final class ApiServer implements BlockListener, AutoCloseable {
 
     public int getReceiptStreamCount() {
         return feed.getReceiptStreamCount();
+    }
+
+    public int getObserverStreamCount() {
+        return feed.getSyncCallCount();
+    }
+
+    public long getObserverSentBytes() {
+        return executors.getObserverBudget().getSentBytes();
     }
 
     public int getEntryStreamCount() {

@@ -33,6 +33,7 @@ final class BlockFeed implements AutoCloseable {
     private final RecentBlocks recentBlocks = new RecentBlocks();
     private final Set<ReceiptStream> receiptStreams = ConcurrentHashMap.newKeySet();
     private final Set<ReaderStream<?>> entryStreams = ConcurrentHashMap.newKeySet();
+    private final Set<SyncCall> syncCalls = ConcurrentHashMap.newKeySet();
     private final Set<ReceiptStream> surplusStreams = ConcurrentHashMap.newKeySet();
     /** Oldest first. Guarded by the monitor of this object. */
     private final ListMultimap<Digest, ReceiptStream> streamsByGateway = ArrayListMultimap.create();
@@ -118,6 +119,18 @@ final class BlockFeed implements AutoCloseable {
         entryStreams.remove(stream);
     }
 
+    void addSyncCall(SyncCall call) {
+        syncCalls.add(call);
+    }
+
+    void removeSyncCall(SyncCall call) {
+        syncCalls.remove(call);
+    }
+
+    int getSyncCallCount() {
+        return syncCalls.size();
+    }
+
     int getReceiptStreamCount() {
         return receiptStreams.size();
     }
@@ -176,7 +189,10 @@ final class BlockFeed implements AutoCloseable {
             skippedStreams.clear();
         }
         entryStreams.forEach(ReaderStream::requestStep);
-        context.nonceQueue().handleCertifiedBlock(block);
-        context.submissionQueue().recordFinalEntries(block.entries());
+        if (!context.isObserver()) {
+            context.nonceQueue().handleCertifiedBlock(block);
+            context.submissionQueue().recordFinalEntries(block.entries());
+            syncCalls.forEach(call -> call.announceBlock(block.getHeight()));
+        }
     }
 }

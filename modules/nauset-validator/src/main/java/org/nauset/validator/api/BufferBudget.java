@@ -13,6 +13,7 @@ import io.grpc.Status;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.NausetGrpc;
+import org.nauset.protocol.grpc.NausetObserverGrpc;
 import org.nauset.validator.api.fairness.SharedResource.Allocation;
 
 /**
@@ -71,7 +72,8 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
     static boolean chargesResponses(MethodDescriptor<?, ?> method) {
         String name = method.getFullMethodName();
         return !name.equals(NausetGrpc.getReadEntriesMethod().getFullMethodName())
-                && !name.equals(NausetGrpc.getReadInboxMethod().getFullMethodName());
+                && !name.equals(NausetGrpc.getReadInboxMethod().getFullMethodName())
+                && !name.equals(NausetObserverGrpc.getSynchronizeMethod().getFullMethodName());
     }
 
     /**

@@ -89,6 +89,9 @@ final class CallerAuthenticator {
 
     /** Returns null if this validator was no member up to epoch. */
     private @Nullable TokenAudience findAudience(int epoch) {
+        if (context.observerPublicKey() != null) {
+            return new TokenAudience(context.validatorIndex(), context.observerPublicKey());
+        }
         Member member = context.epochs().getEpochChain().findMember(context.validatorIndex(), epoch);
         return member == null
                 ? null
@@ -118,6 +121,9 @@ final class CallerAuthenticator {
         session.connection().recordBadSignature();
         // A validator outside the committee misses enrolments.
         checkMembership();
+        if (context.isObserver()) {
+            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+        }
         throw new RefusalException(ApiErrors.createError(
                 ErrorCode.NOT_ENROLLED,
                 "this validator knows no key with role=" + caller.role() + ", memberIndex=" + caller.memberIndex()

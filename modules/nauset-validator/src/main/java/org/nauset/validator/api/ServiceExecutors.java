@@ -45,6 +45,11 @@ final class ServiceExecutors implements AutoCloseable {
     private final ScheduledExecutorService readerThread = createThread("nauset-archive-0");
     private final ScheduledExecutorService liveReaderThread = createThread("nauset-archive-1");
     private final ScheduledExecutorService claimThread = createThread("nauset-claim-0");
+    private final ScheduledExecutorService observerThread = createThread("nauset-observer-0");
+    private final ScheduledExecutorService liveObserverThread = createThread("nauset-observer-1");
+    private final ObserverBudget observerBudget = new ObserverBudget(CpuBudget.Clocks.createSystemClocks());
+    private final FairExecutor observerExecutor;
+    private final FairExecutor liveObserverExecutor;
     private final FairExecutor archiveExecutor;
     private final FairExecutor claimExecutor;
     private final FairExecutor readerExecutor;
@@ -56,6 +61,8 @@ final class ServiceExecutors implements AutoCloseable {
         serviceBudget = new CpuBudget(coreCount, Duration.ofMillis((long) (coreCount * BURST_MILLIS)), clocks);
         readerBudget = new CpuBudget(1, Duration.ofMillis(BURST_MILLIS), clocks);
         archiveExecutor = createExecutor(archiveThread, serviceBudget, CALL_OVERHEAD_NANOS);
+        observerExecutor = createExecutor(observerThread, observerBudget.getCpuBudget(), CALL_OVERHEAD_NANOS);
+        liveObserverExecutor = createExecutor(liveObserverThread, observerBudget.getCpuBudget(), CALL_OVERHEAD_NANOS);
         claimExecutor = createExecutor(claimThread, serviceBudget, CALL_OVERHEAD_NANOS);
         readerExecutor = createExecutor(readerThread, readerBudget, CALL_OVERHEAD_NANOS);
         liveReaderExecutor = createExecutor(liveReaderThread, readerBudget, CALL_OVERHEAD_NANOS);
@@ -95,6 +102,20 @@ final class ServiceExecutors implements AutoCloseable {
         return liveReaderExecutor;
     }
 
+    /** For the old blocks that observers request, which may be in a slow archive. */
+    FairExecutor getObserverExecutor() {
+        return observerExecutor;
+    }
+
+    /** For everything else that is sent to observers. */
+    FairExecutor getLiveObserverExecutor() {
+        return liveObserverExecutor;
+    }
+
+    ObserverBudget getObserverBudget() {
+        return observerBudget;
+    }
+
     Consumer<Throwable> getFailureHandler() {
         return failureHandler;
     }
@@ -108,6 +129,8 @@ final class ServiceExecutors implements AutoCloseable {
     public void close() {
         archiveThread.close();
         claimThread.close();
+        observerThread.close();
+        liveObserverThread.close();
         readerThread.close();
         liveReaderThread.close();
     }

@@ -81,6 +81,7 @@ public record ServiceStatus(
                                 + getCommittee().protocolVersion() + "; unless it is catching up, "
                                 + ProtocolRules.UPGRADE_STEP;
             case RETIRED -> "a reconfiguration has removed it";
+            case OBSERVER -> "it is an observer";
         };
         return cause == null
                 ? null
@@ -130,6 +131,9 @@ public record ServiceStatus(
 
     /** Returns why a submission would not be ordered promptly, or null if it would. */
     public @Nullable ApiError findReadinessError() {
+        if (epoch.role() == EpochStatus.Role.OBSERVER) {
+            return findStalenessError();
+        }
         ApiError error = findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
         return error == null && epoch.isUnconfirmed() && epoch.change().start() != null
                 ? createUnavailableError("certifiedHeight=" + core.certifiedHeight()

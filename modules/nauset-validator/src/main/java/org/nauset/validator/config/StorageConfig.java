@@ -26,7 +26,7 @@ public record StorageConfig(
 
     private static final long MIN_RETENTION_BYTES = 1L << 20;
 
-    static StorageConfig read(ConfigFile config) {
+    public static StorageConfig read(ConfigFile config) {
         Path dataDirectory = config.getPath("data_directory", "data").normalize();
         Path archiveDirectory = config.hasKey("archive_directory")
                 ? config.getPath("archive_directory").normalize()

@@ -12,7 +12,7 @@ public record ThreadCounts(
 
     private static final int MAX_THREAD_COUNT = 256;
 
-    static ThreadCounts read(ConfigFile config, int processorCount) {
+    public static ThreadCounts read(ConfigFile config, int processorCount) {
         return new ThreadCounts(
                 getCount(config, "peer_thread_count", Math.clamp(processorCount / 2, 1, 4)),
                 getCount(config, "client_thread_count", Math.clamp(processorCount / 2, 1, 8)),

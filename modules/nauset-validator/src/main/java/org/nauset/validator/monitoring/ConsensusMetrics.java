@@ -52,6 +52,11 @@ public final class ConsensusMetrics {
         };
     }
 
+    /** The series that need no DAG. */
+    static void registerChain(MetricRegistry metrics, Supplier<ServiceStatus> status) {
+        new ConsensusMetrics(metrics, status).registerChain();
+    }
+
     /** Passes the member's committee index to value. The member may have left since the scrape began. */
     private double computeForMember(int memberIndex, BiFunction<CoreStatus, Integer, Long> value) {
         ServiceStatus current = status.get();
@@ -61,7 +66,7 @@ public final class ConsensusMetrics {
                 : value.apply(current.core(), committeeIndex).doubleValue();
     }
 
-    private void registerProgress() {
+    private void registerChain() {
         for (CoreStatus.Phase phase : CoreStatus.Phase.values()) {
             addGauge(
                     "phase",
@@ -70,17 +75,6 @@ public final class ConsensusMetrics {
                     "phase",
                     phase.name().toLowerCase(Locale.ROOT));
         }
-        for (RoundWait reason : RoundWait.values()) {
-            metrics.addCounter(
-                    "round_wait_seconds",
-                    "Time in this epoch for which the next own unit has waited, by reason.",
-                    () -> status.get().core().roundWaitMillis().getOrDefault(reason, 0L) / 1000.0,
-                    "reason",
-                    reason.name().toLowerCase(Locale.ROOT));
-        }
-        addGauge("last_signed_round", "The round of the newest own unit.", CoreStatus::lastSignedRound);
-        addGauge("quorum_round", "The highest round with units from a quorum.", CoreStatus::quorumRound);
-        addGauge("decided_height", "The highest block decided locally.", CoreStatus::decidedHeight);
         addGauge("certified_height", "The highest block with a checkpoint.", CoreStatus::certifiedHeight);
         addGauge("cluster_height", "A certified height that an honest peer has reported.", CoreStatus::clusterHeight);
         addGauge("next_position", "The number of final entries.", CoreStatus::nextPosition);
@@ -102,13 +96,28 @@ public final class ConsensusMetrics {
                 "Missing blocks that no connected peer supplies.",
                 current -> current.backfill().unobtainableHeights().countValues());
         addGauge(
-                "signing_stopped",
-                "1 if the cluster has advanced for 5 s without an own unit.",
-                current -> current.maintenance().hasStoppedSigning() ? 1 : 0);
-        addGauge(
                 "checkpoint_age_seconds",
                 "Time since the latest checkpoint.",
                 current -> (double) current.millisSinceCheckpoint() / 1000);
+    }
+
+    private void registerProgress() {
+        registerChain();
+        for (RoundWait reason : RoundWait.values()) {
+            metrics.addCounter(
+                    "round_wait_seconds",
+                    "Time in this epoch for which the next own unit has waited, by reason.",
+                    () -> status.get().core().roundWaitMillis().getOrDefault(reason, 0L) / 1000.0,
+                    "reason",
+                    reason.name().toLowerCase(Locale.ROOT));
+        }
+        addGauge("last_signed_round", "The round of the newest own unit.", CoreStatus::lastSignedRound);
+        addGauge("quorum_round", "The highest round with units from a quorum.", CoreStatus::quorumRound);
+        addGauge("decided_height", "The highest block decided locally.", CoreStatus::decidedHeight);
+        addGauge(
+                "signing_stopped",
+                "1 if the cluster has advanced for 5 s without an own unit.",
+                current -> current.maintenance().hasStoppedSigning() ? 1 : 0);
         addGauge(
                 "muted_validators",
                 "Validators with a fork proof against them.",

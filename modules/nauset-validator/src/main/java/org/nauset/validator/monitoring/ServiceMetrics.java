@@ -27,6 +27,11 @@ public final class ServiceMetrics {
         metrics.addGauge("client_connections", "Open client connections.", server::getConnectionCount);
         metrics.addGauge("client_streams", "Open client streams.", server::getReceiptStreamCount, "kind", "receipts");
         metrics.addGauge("client_streams", "Open client streams.", server::getEntryStreamCount, "kind", "entries");
+        metrics.addGauge("client_streams", "Open client streams.", server::getObserverStreamCount, "kind", "observers");
+        metrics.addCounter(
+                "observer_sent_bytes",
+                "Blocks, snapshots and statuses sent to observers.",
+                server::getObserverSentBytes);
         metrics.addCounter(
                 "client_buffer_overflows",
                 "Client connections closed at the limit on buffered bytes.",

@@ -33,7 +33,7 @@ import org.nauset.protocol.rate.TokenBucket;
  * thread; the others are thread-safe. Nothing is sent before flushFrames, so one step of the consensus thread costs one
  * hand-off per event loop and one write per peer.
  */
-public final class PeerTransport implements MemberNetwork, AutoCloseable {
+public final class PeerTransport implements NodeTransport {
     /** The end that accepted the live connection dials the bulk lane this much later, so that both rarely dial at once. */
     private static final int ACCEPTOR_DELAY_TICKS = 5;
 
@@ -95,6 +95,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
      *
      * @throws ConfigException if the listen address cannot be bound
      */
+    @Override
     public void start() {
         connector.listenForPeers();
         connector.scheduleTicks(this::handleTick, PeerConnection.TICK_MILLIS);
@@ -195,6 +196,7 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
     }
 
     /** Hands everything sent since the previous call to the event loops. */
+    @Override
     public void flushFrames() {
         if (unflushedLinks.isEmpty()) {
             return;
@@ -214,16 +216,19 @@ public final class PeerTransport implements MemberNetwork, AutoCloseable {
     }
 
     /** Delivers waiting input, taking turns among the peers of each lane. */
+    @Override
     public void pollInputs(PeerInputHandler handler, int maxLiveMessageCount, int maxBulkMessageCount) {
         liveInbox.pollInputs(handler, maxLiveMessageCount);
         bulkInbox.pollInputs(handler, maxBulkMessageCount);
     }
 
+    @Override
     public boolean hasInput() {
         return !liveInbox.isEmpty() || !bulkInbox.isEmpty();
     }
 
     /** Whether the live lane to peerIndex is up; false for the own index. */
+    @Override
     public boolean isConnected(int peerIndex) {
         PeerLink link = findLink(peerIndex, Lane.LIVE);
         return link != null && link.getConnection() != null;

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.Clock;
+import org.nauset.validator.peer.NodeTransport;
 import org.nauset.validator.peer.PeerInputHandler;
-import org.nauset.validator.peer.PeerTransport;
 
 /**
  * The consensus thread. Each step takes a bounded batch from every input, runs the core, flushes the network and
@@ -23,7 +23,7 @@ final class ConsensusLoop implements PeerInputHandler {
     private static final long MAX_PARK_MILLIS = 500;
 
     /** Where the thread's input comes from; each source signals after it adds input. */
-    record Inputs(WakeUpSignal signal, CallbackQueue storeCallbacks, PooledTaskRunner tasks, PeerTransport transport) {
+    record Inputs(WakeUpSignal signal, CallbackQueue storeCallbacks, PooledTaskRunner tasks, NodeTransport transport) {
         boolean hasBacklog() {
             return !storeCallbacks.isEmpty() || tasks.hasResults() || transport.hasInput();
         }

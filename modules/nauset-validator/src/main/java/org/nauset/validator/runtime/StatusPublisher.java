@@ -13,7 +13,6 @@ import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.validator.api.EpochService;
 import org.nauset.validator.api.ServiceStatus;
-import org.nauset.validator.config.ValidatorConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +23,7 @@ final class StatusPublisher implements EpochService {
     /** A younger status is not copied, because every submission reads it. */
     private static final long MIN_APPLIED_AGE_MILLIS = 500;
 
-    private final ValidatorConfig config;
+    private final String nodeName;
     private final EpochRunner runner;
     private final StatusSampler sampler;
     private final Runnable wakeUpCallback;
@@ -37,8 +36,8 @@ final class StatusPublisher implements EpochService {
     private BiConsumer<EpochStatus, EpochStatus> epochListener = (_, _) -> {};
 
     /** @param wakeUpCallback makes the consensus thread run a step */
-    StatusPublisher(ValidatorConfig config, EpochRunner runner, StatusSampler sampler, Runnable wakeUpCallback) {
-        this.config = config;
+    StatusPublisher(String nodeName, EpochRunner runner, StatusSampler sampler, Runnable wakeUpCallback) {
+        this.nodeName = nodeName;
         this.runner = runner;
         this.sampler = sampler;
         this.wakeUpCallback = wakeUpCallback;
@@ -80,8 +79,8 @@ final class StatusPublisher implements EpochService {
     private void logChanges(@Nullable ServiceStatus previous, CoreStatus current) {
         if (previous == null || previous.core().phase() != current.phase()) {
             LOGGER.info(
-                    "validatorIndex={} enters phase={} at certifiedHeight={}, clusterHeight={}, lastSignedRound={}",
-                    config.validatorIndex(),
+                    "{} enters phase={} at certifiedHeight={}, clusterHeight={}, lastSignedRound={}",
+                    nodeName,
                     current.phase(),
                     current.certifiedHeight(),
                     current.clusterHeight(),
@@ -92,8 +91,8 @@ final class StatusPublisher implements EpochService {
                 && current.phase() == CoreStatus.Phase.ACTIVE
                 && !isSigning(current)) {
             LOGGER.warn(
-                    "validatorIndex={} has stopped signing at lastSignedRound={}, quorumRound={}",
-                    config.validatorIndex(),
+                    "{} has stopped signing at lastSignedRound={}, quorumRound={}",
+                    nodeName,
                     current.lastSignedRound(),
                     current.quorumRound());
         }

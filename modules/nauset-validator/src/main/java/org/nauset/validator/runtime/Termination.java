@@ -11,14 +11,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides once why a validator stops: on request, or because of the first failure on any thread. Thread-safe. */
-final class Termination {
+public final class Termination {
     private static final Logger LOGGER = LoggerFactory.getLogger(Termination.class);
 
-    private final int validatorIndex;
+    private final String nodeName;
     private final CompletableFuture<Optional<Throwable>> outcome = new CompletableFuture<>();
 
-    Termination(int validatorIndex) {
-        this.validatorIndex = validatorIndex;
+    /** @param nodeName the subject of log messages */
+    Termination(String nodeName) {
+        this.nodeName = nodeName;
+    }
+
+    String getNodeName() {
+        return nodeName;
     }
 
     void requestStop() {
@@ -26,7 +31,7 @@ final class Termination {
     }
 
     /** Later failures are consequences of the first, or of the shutdown. */
-    synchronized void reportFailure(Throwable failure) {
+    public synchronized void reportFailure(Throwable failure) {
         String threadName = Thread.currentThread().getName();
         if (outcome.complete(Optional.of(failure))) {
             // An I/O error or a configuration error is the operator's to fix, and its stack trace would not help.
@@ -37,8 +42,8 @@ final class Termination {
             LOGGER.atError()
                     .setCause(isDefect ? failure : null)
                     .log(
-                            "validatorIndex={} stops after a failure on thread={}: {}",
-                            validatorIndex,
+                            "{} stops after a failure on thread={}: {}",
+                            nodeName,
                             threadName,
                             isDefect ? failure : describeFailure(failure));
         } else {
@@ -53,7 +58,7 @@ final class Termination {
         return message.contains(reason) ? message : message + ": " + reason;
     }
 
-    boolean isStopping() {
+    public boolean isStopping() {
         return outcome.isDone();
     }
 

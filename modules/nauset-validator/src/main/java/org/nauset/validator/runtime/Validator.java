@@ -1,13 +1,7 @@
 package org.nauset.validator.runtime;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Optional;
-import org.nauset.validator.api.ServiceStatus;
-import org.nauset.validator.config.SoftwareVersion;
 import org.nauset.validator.config.ValidatorConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,20 +10,21 @@ import org.slf4j.LoggerFactory;
  * A running validator. The first failure on any of its threads stops it: the consensus thread takes no further step,
  * so nothing more is signed, sent or acknowledged.
  */
-public final class Validator implements AutoCloseable {
+public final class Validator extends Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
 
-    /** After this the process exits regardless, which the store treats like a crash. */
-    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
-
-    private final Termination termination;
-    private final ResourceStack resources;
-    private final StatusPublisher publisher;
-
-    private Validator(Termination termination, ResourceStack resources, StatusPublisher publisher) {
-        this.termination = termination;
-        this.resources = resources;
-        this.publisher = publisher;
+    private Validator(ValidatorConfig config, ValidatorExtensions extensions, Termination termination) {
+        super(termination, resources -> {
+            reportMissingData(config);
+            return new ValidatorAssembly(config, extensions, termination, resources).startValidator();
+        });
+        LOGGER.info(
+                "validatorIndex={} of validatorCount={} listens on peerAddress={}, clientAddress={}, metricsAddress={}",
+                config.validatorIndex(),
+                getStatus().getCommittee().getValidatorCount(),
+                config.network().peerListenAddress(),
+                config.network().clientListenAddress(),
+                config.network().metricsListenAddress());
     }
 
     /**
@@ -38,7 +33,7 @@ public final class Validator implements AutoCloseable {
      * @throws IllegalStateException if it cannot start; the cause has been logged
      */
     public static Validator start(ValidatorConfig config, ValidatorExtensions extensions) {
-        return start(config, extensions, new Termination(config.validatorIndex()));
+        return new Validator(config, extensions, new Termination(getName(config)));
     }
 
     /**
@@ -47,76 +42,16 @@ public final class Validator implements AutoCloseable {
      * @return the exit code, which the caller must pass to System.exit
      */
     public static int run(ValidatorConfig config, ValidatorExtensions extensions) {
-        Termination termination = new Termination(config.validatorIndex());
-        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> termination.reportFailure(failure));
-        AsyncOutputStream standardError =
-                new AsyncOutputStream(System.err, new ThreadPools(termination::reportFailure));
-        System.setErr(new PrintStream(standardError, false, System.err.charset()));
-        Thread lifecycleThread = Thread.ofPlatform()
-                .name("nauset-lifecycle")
-                .daemon()
-                .start(() -> {
-                    try (Validator validator = start(config, extensions, termination)) {
-                        HeapPreToucher.startThread();
-                        validator.waitForFailure();
-                    }
-                    LOGGER.info("validatorIndex={} has stopped", config.validatorIndex());
-                });
-        // Every exit passes through this hook, System.exit after a failure included.
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            termination.requestStop();
-            Uninterruptibles.joinUninterruptibly(lifecycleThread, SHUTDOWN_TIMEOUT);
-            standardError.close();
-        }));
-        return termination.waitForOutcome().isPresent() ? 1 : 0;
-    }
-
-    public ServiceStatus getStatus() {
-        return publisher.getStatus();
-    }
-
-    /** Blocks until the validator starts to stop. Returns the failure, or nothing if it was closed. */
-    public Optional<Throwable> waitForFailure() {
-        return termination.waitForOutcome();
-    }
-
-    /** Stops every thread and releases the ports and the data directory. Also required after a failure. */
-    @Override
-    public void close() {
-        termination.requestStop();
-        resources.closeResources(failure -> {
-            if (waitForFailure().isEmpty()) {
-                LOGGER.warn("The shutdown is incomplete, so the next start recovers as after a crash", failure);
+        return NodeProcess.runUntilStopped(getName(config), termination -> {
+            try (Validator validator = new Validator(config, extensions, termination)) {
+                HeapPreToucher.startThread();
+                validator.waitForFailure();
             }
         });
     }
 
-    private static Validator start(ValidatorConfig config, ValidatorExtensions extensions, Termination termination) {
-        LOGGER.info(
-                "validatorIndex={} starts with softwareVersion={}, maxHeapBytes={}",
-                config.validatorIndex(),
-                SoftwareVersion.VERSION,
-                Runtime.getRuntime().maxMemory());
-        reportMissingData(config);
-        ResourceStack resources = new ResourceStack();
-        try {
-            StatusPublisher publisher =
-                    new ValidatorAssembly(config, extensions, termination, resources).startValidator();
-            LOGGER.info(
-                    "validatorIndex={} of validatorCount={} listens on peerAddress={}, clientAddress={}, metricsAddress={}",
-                    config.validatorIndex(),
-                    publisher.getStatus().getCommittee().getValidatorCount(),
-                    config.network().peerListenAddress(),
-                    config.network().clientListenAddress(),
-                    config.network().metricsListenAddress());
-            return new Validator(termination, resources, publisher);
-        } catch (RuntimeException exception) {
-            termination.reportFailure(exception);
-            resources.closeResources(termination::reportFailure);
-            Throwable cause = termination.waitForOutcome().orElse(exception);
-            throw new IllegalStateException(
-                    "validatorIndex=%s cannot start: %s".formatted(config.validatorIndex(), cause.getMessage()), cause);
-        }
+    private static String getName(ValidatorConfig config) {
+        return "validatorIndex=" + config.validatorIndex();
     }
 
     private static void reportMissingData(ValidatorConfig config) {

@@ -1,14 +1,8 @@
 package org.nauset.validator.runtime;
 
-import io.netty.channel.EventLoopGroup;
-import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -16,42 +10,31 @@ import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.epoch.StoredProofs;
-import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.resharing.EpochSecrets;
-import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.storage.LogStore;
-import org.nauset.storage.StartReserve;
-import org.nauset.storage.StoreExecutors;
-import org.nauset.storage.StoreSettings;
-import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.api.ApiContext;
-import org.nauset.validator.api.ApiLimits;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EntryOwners;
 import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.FileSigningWitness;
-import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
 import org.nauset.validator.monitoring.ConsensusMetrics;
 import org.nauset.validator.monitoring.EpochMetrics;
-import org.nauset.validator.monitoring.LatencyHistograms;
-import org.nauset.validator.monitoring.MonitoringServer;
 import org.nauset.validator.monitoring.ServiceMetrics;
 import org.nauset.validator.monitoring.StorageMetrics;
 import org.nauset.validator.monitoring.TransportMetrics;
 import org.nauset.validator.peer.PeerTransport;
-import org.nauset.validator.peer.SocketTransport;
 import org.nauset.validator.peer.TransportSettings;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
@@ -61,24 +44,17 @@ import org.slf4j.LoggerFactory;
 /** Creates, connects and starts the parts of a validator. Everything that needs closing goes on the resource stack. */
 final class ValidatorAssembly {
     private static final Logger LOGGER = LoggerFactory.getLogger(ValidatorAssembly.class);
-    private static final Duration CONSENSUS_STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private final ValidatorConfig config;
     private final ValidatorExtensions extensions;
     private final Termination termination;
     private final ResourceStack resources;
-    private final ThreadPools threadPools;
+    private final NodeAssembly node;
     private final SignatureSchemes schemes = new NativeSignatureSchemes();
     private final SigningContext signingContext;
     private final SecretStore secretStore;
     private final EpochSecrets secrets;
     private final OwnCertificate certificate;
-    private final Clock clock = new SystemClock();
-    private final WakeUpSignal signal;
-    private final MetricRegistry metrics = new MetricRegistry();
-    private final LatencyHistograms histograms = LatencyHistograms.register(metrics);
-    /** Set before the consensus thread starts. The server needs the core's registry, so it is created after the core. */
-    private @Nullable ApiServer apiServer;
 
     /** Set before the transport starts. */
     private @Nullable EpochRunner epochRunner;
@@ -89,8 +65,8 @@ final class ValidatorAssembly {
         this.extensions = extensions;
         this.termination = termination;
         this.resources = resources;
-        signal = new WakeUpSignal(TimeUnit.MILLISECONDS.toNanos(config.inputPollIntervalMillis()));
-        threadPools = new ThreadPools(termination::reportFailure);
+        node = new NodeAssembly(
+                config.threadCounts(), config.inputPollIntervalMillis(), extensions, termination, resources);
         signingContext = config.genesis().computeSigningContext();
         ValidatorCredentials credentials = config.credentials();
         secretStore = new DirectorySecretStore(credentials.epochKeyDirectory());
@@ -101,21 +77,20 @@ final class ValidatorAssembly {
     /** Returns once the log is replayed and all ports are open. */
     StatusPublisher startValidator() {
         UpgradeCheck.checkProtocolVersion(config, readNewestCommittee());
-        HealthChecks health = startMonitoring();
-        CallbackQueue storeCallbacks = new CallbackQueue(signal::wakeUp);
-        LogStore store = openStore(storeCallbacks);
-        PooledTaskRunner tasks = new PooledTaskRunner(threadPools, config.threadCounts(), signal);
-        resources.addCleanup(tasks::stopThreads);
+        HealthChecks health = new HealthChecks(termination);
+        node.startMonitoring(config.network().metricsListenAddress(), health::checkHealth);
+        LogStore store = node.openStore(config.storage(), config.genesis(), config.validatorIndex());
+        PooledTaskRunner tasks = node.createTaskRunner();
         PeerTransport transport = createTransport();
         SubmissionQueue submissions = new SubmissionQueue(
                 config.genesis(),
                 config.validatorIndex(),
-                clock,
-                signal::wakeUp,
-                millis -> histograms.finality().record(millis, TimeUnit.MILLISECONDS));
-        NonceQueue nonces = new NonceQueue(submissions, signal::wakeUp);
+                node.clock,
+                node.signal::wakeUp,
+                millis -> node.histograms.finality().record(millis, TimeUnit.MILLISECONDS));
+        NonceQueue nonces = new NonceQueue(submissions, node.signal::wakeUp);
         EpochRunner runner = createRunner(new RunnerPorts(
-                clock,
+                node.clock,
                 new TimedTaskRunner(
                         tasks,
                         nanos -> submissions.recordVerificationWork(
@@ -125,26 +100,29 @@ final class ValidatorAssembly {
                 secretStore,
                 new FileSigningWitness(config.credentials().epochKeyDirectory(), signingContext.clusterId()),
                 nonces,
-                block -> Objects.requireNonNull(apiServer).handleCertifiedBlock(block),
+                node::publishBlock,
                 (cluster, committeeIndex) -> {
                     submissions.setCommittee(cluster.getCommittee());
                     extensions.handleEpochStart(cluster);
-                    return new TimedCoreDecorator(extensions, committeeIndex, histograms);
+                    return new TimedCoreDecorator(extensions, committeeIndex, node.histograms);
                 }));
-        StatusPublisher publisher =
-                new StatusPublisher(config, runner, new StatusSampler(transport::isConnected, store), signal::wakeUp);
-        ApiServer server = createApiServer(new ApiContext(
-                config.genesis(),
-                signingContext,
-                config.validatorIndex(),
-                submissions,
-                nonces,
-                new EntryOwners(new LocalDisk(config.storage().dataDirectory())),
-                ClientDirectory.fromRegistry(runner.getClientRegistry()),
-                store.getArchive(),
-                publisher::getStatus,
-                publisher,
-                termination::reportFailure));
+        StatusPublisher publisher = node.createPublisher(runner, transport, store);
+        ApiServer server = node.createApiServer(
+                new ApiContext(
+                        config.genesis(),
+                        signingContext,
+                        config.validatorIndex(),
+                        /* observerPublicKey= */ null,
+                        submissions,
+                        nonces,
+                        new EntryOwners(new LocalDisk(config.storage().dataDirectory())),
+                        ClientDirectory.fromRegistry(runner.getClientRegistry()),
+                        store.getArchive(),
+                        publisher::getStatus,
+                        publisher,
+                        termination::reportFailure),
+                config.network().clientListenAddress(),
+                certificate.getKeyManager());
         publisher.setEpochListener((previous, current) -> {
             server.handleEpochChange(previous, current);
             tasks.runTask(
@@ -156,60 +134,24 @@ final class ValidatorAssembly {
                         }
                     });
         });
-        ConsensusLoop.Inputs inputs = new ConsensusLoop.Inputs(signal, storeCallbacks, tasks, transport);
-        startConsensusThread(
-                new ConsensusLoop(runner, clock, inputs, extensions, publisher, histograms.consensusStep()));
+        node.startConsensusThread(runner, tasks, transport, publisher);
 
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
         warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
         transport.start();
-        listenForClients(server);
+        node.listenForClients(server, config.network().clientListenAddress());
         EpochMetrics.register(
-                metrics,
+                node.metrics,
                 publisher::getStatus,
                 List.of(
                         ConsensusMetrics.register(
-                                metrics, config.validatorIndex(), publisher::getStatus, transport::isConnected),
-                        TransportMetrics.register(metrics, transport, config.validatorIndex()),
-                        ServiceMetrics.register(metrics, server, submissions, publisher::getStatus)));
-        StorageMetrics.register(metrics, store);
+                                node.metrics, config.validatorIndex(), publisher::getStatus, transport::isConnected),
+                        TransportMetrics.register(node.metrics, transport, config.validatorIndex()),
+                        ServiceMetrics.register(node.metrics, server, submissions, publisher::getStatus)));
+        StorageMetrics.register(node.metrics, store);
         health.markStarted(publisher);
         return publisher;
-    }
-
-    private HealthChecks startMonitoring() {
-        HealthChecks health = new HealthChecks(termination);
-        resources.addCleanup(metrics);
-        resources.addCleanup(extensions.registerProcessMetrics(metrics));
-        resources.addCleanup(new MonitoringServer(
-                config.network().metricsListenAddress(),
-                metrics::formatMetrics,
-                health::checkHealth,
-                threadPools.createThreadFactory("monitoring")));
-        return health;
-    }
-
-    private LogStore openStore(CallbackQueue callbacks) {
-        StorageConfig storage = config.storage();
-        StoreSettings settings = storage.createSettings(config.genesis(), config.validatorIndex());
-        StoreExecutors executors = new StoreExecutors(
-                createStoreExecutor("store-write", 1),
-                createStoreExecutor("store-sync", 1),
-                createStoreExecutor("store-index", 1),
-                createStoreExecutor("store-history", 1),
-                createStoreExecutor("store-archive", 1),
-                createStoreExecutor("store-archive-read", 4),
-                callbacks,
-                termination::reportFailure);
-        Disk disk = new TimedDisk(extensions.decorateDisk(new LocalDisk(storage.dataDirectory())), histograms.fsync());
-        return resources.addResource(StartReserve.openStore(disk, settings, executors));
-    }
-
-    private Executor createStoreExecutor(String poolName, int threadCount) {
-        ExecutorService executor = threadPools.createExecutor(poolName, threadCount);
-        resources.addCleanup(() -> ThreadPools.stopExecutor(executor));
-        return executor;
     }
 
     private PeerTransport createTransport() {
@@ -225,8 +167,8 @@ final class ValidatorAssembly {
         return resources.addResource(new PeerTransport(
                 settings,
                 frame -> Objects.requireNonNull(epochRunner).verifyFrame(frame),
-                threadPools::createThreadFactory,
-                signal::wakeUpDeferrably,
+                node.threadPools::createThreadFactory,
+                node.signal::wakeUpDeferrably,
                 termination::reportFailure));
     }
 
@@ -273,46 +215,5 @@ final class ValidatorAssembly {
                         index,
                         committee.epoch(),
                         committee.listMemberIndexes()));
-    }
-
-    private ApiServer createApiServer(ApiContext context) {
-        EventLoopGroup eventLoops = SocketTransport.createEventLoops(
-                config.threadCounts().clientThreadCount(), threadPools.createThreadFactory("client"));
-        resources.addCleanup(() -> SocketTransport.stopEventLoops(eventLoops));
-        apiServer = new ApiServer(
-                context,
-                config.network().clientListenAddress().resolveAddress(),
-                certificate.getKeyManager(),
-                eventLoops,
-                SocketTransport.getServerChannelType(),
-                extensions.getInterceptors(),
-                ApiLimits.createDefaults(DescriptorBudget.computeMaxClientConnectionCount(
-                        context.epochs().getEpochChain().getNewest().committee().getValidatorCount(),
-                        ApiLimits.DEFAULT_MAX_CONNECTION_COUNT)));
-        return resources.addResource(apiServer);
-    }
-
-    private void listenForClients(ApiServer server) {
-        try {
-            server.start();
-        } catch (IOException exception) {
-            throw new ConfigException("cannot listen on client_listen_address=%s: %s"
-                    .formatted(
-                            config.network().clientListenAddress(),
-                            Objects.requireNonNullElse(exception.getCause(), exception)));
-        }
-    }
-
-    private void startConsensusThread(ConsensusLoop loop) {
-        CompletableFuture<Boolean> isStarted = new CompletableFuture<>();
-        termination.addListener(() -> isStarted.complete(false));
-        Thread thread = threadPools
-                .createThreadFactory("consensus")
-                .newThread(() -> loop.runUntilStopped(termination, () -> isStarted.complete(true)));
-        resources.addCleanup(() -> thread.join(CONSENSUS_STOP_TIMEOUT));
-        thread.start();
-        if (!isStarted.join()) {
-            throw new IllegalStateException("the validator stopped while it replayed its log");
-        }
     }
 }

@@ -115,6 +115,7 @@ final class ApiFixture implements AutoCloseable {
             GENESIS,
             SIGNING_CONTEXT,
             0,
+            null,
             queue,
             nonces,
             new EntryOwners(new LocalDisk(dataDirectory)),

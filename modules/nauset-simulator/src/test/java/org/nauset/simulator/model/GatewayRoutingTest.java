@@ -116,6 +116,12 @@ class GatewayRoutingTest {
         assertThat(summary.memberP99Millis()).isLessThanOrEqualTo(3000);
     }
 
+    /** The rounds alone take 1.7 to 2.9 s. With a window of 2.2 s of the usual rate, both limits are 5,920 ms. */
+    @Test
+    void refusesNothingWhileSlowHostsDelayEveryRound() {
+        assertLatency(runScenario(Incident.FREEZE_WITH_SLOW_HOSTS, Network.ATLANTIC), 5000, 4500);
+    }
+
     /** The slowest validators need 5 s for the handshakes of their own member's gateways. */
     @Test
     void givesTheFirstHandshakesToGatewaysWithABacklog() {

@@ -38,6 +38,10 @@ final class ModelCluster {
     static final int PAYLOAD_BYTES = 300;
     private static final int CERTIFICATION_ROUNDS = 5;
     private static final int DRAIN_MILLIS = 30_000;
+    /** The limits of the hosts to which the costs were fitted. */
+    private static final int MAX_ROUND_BYTES = 10 << 20;
+
+    private static final int MAX_ROUND_INSTRUCTIONS = 1 << 17;
     /** Processor milliseconds at every validator. */
     private static final double ROUND_COST_PER_VALIDATOR = 1.25;
 
@@ -139,7 +143,7 @@ final class ModelCluster {
         List<Incident> behaviors = List.copyOf(EnumSet.range(Incident.KILL, Incident.FORGED_COPY));
         ModelScenario.Network network = scenario.network();
         switch (incident) {
-            case KILL, KILL_WITH_SLOW_ROUNDS, FREEZE, CENSOR_NEARBY ->
+            case KILL, KILL_WITH_SLOW_ROUNDS, FREEZE, FREEZE_WITH_SLOW_HOSTS, CENSOR_NEARBY ->
                 validators.stream()
                         .sorted(Comparator.comparingInt(
                                 validator -> -network.bestConnectedSites.indexOf(network.getSite(validator.index))))
@@ -148,6 +152,7 @@ final class ModelCluster {
                                 switch (incident) {
                                     case CENSOR_NEARBY -> Incident.CENSOR;
                                     case KILL_WITH_SLOW_ROUNDS -> Incident.KILL;
+                                    case FREEZE_WITH_SLOW_HOSTS -> Incident.FREEZE;
                                     default -> incident;
                                 }));
             case MIXED, MIXED_AFTER_STALL, MIXED_SLOW_ONSET ->
@@ -284,12 +289,13 @@ final class ModelCluster {
     private static Genesis createGenesis(ModelScenario scenario) {
         int validatorCount = scenario.validatorCount();
         ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
+        int maxUnitBytes = MAX_ROUND_BYTES / validatorCount / scenario.scale();
         ProtocolParameters parameters = new ProtocolParameters(
                 PAYLOAD_BYTES,
-                defaults.maxUnitBytes() / scenario.scale() - Integer.BYTES,
-                defaults.maxUnitBytes() / scenario.scale(),
+                maxUnitBytes - Integer.BYTES,
+                maxUnitBytes,
                 scenario.getSignatureBudget(),
-                Math.max(256, defaults.maxUnitInstructions() / scenario.scale()),
+                Math.max(256, MAX_ROUND_INSTRUCTIONS / validatorCount / scenario.scale()),
                 "1",
                 validatorCount,
                 100,

@@ -151,6 +151,8 @@ record ModelScenario(
         SLOW_ROUNDS,
         /** As KILL, and rounds take 205 ms, about as long as on hosts with the global profile. */
         KILL_WITH_SLOW_ROUNDS,
+        /** As FREEZE, and the quorum needs slow hosts: rounds take 280 ms, and 450 ms in every third period of 3 s. */
+        FREEZE_WITH_SLOW_HOSTS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */
         PAUSE,
         /** Every validator is down for PAUSE_MILLIS, and then starts. */
@@ -267,6 +269,7 @@ record ModelScenario(
                                 ? 680
                                 : nowMillis < ONSET_MILLIS + 12_000 ? 190 : network.attackRoundMillis;
                     case SLOW_ROUNDS -> 215;
+                    case FREEZE_WITH_SLOW_HOSTS -> (nowMillis - ONSET_MILLIS) / 3000 % 3 == 0 ? 450 : 280;
                     case KILL_WITH_SLOW_ROUNDS -> 205;
                     default -> (int) (network.healthyRoundMillis / (1 - 0.7 * getColdFraction(nowMillis)));
                 };

@@ -30,6 +30,20 @@ final class CreditWindow {
      */
     private static final double USUAL_WINDOW_MILLIS = 2200;
 
+    /**
+     * Slow hosts and liars delay rounds whatever is admitted. So unless this validator lacks CPU time or bandwidth, the window
+     * holds this much of the usual rate: a latency of 4 s, with a third of the validators down.
+     */
+    private static final double SLOW_ROUND_WINDOW_MILLIS = 6000;
+
+    /** That window is at most this many base costs, one per round in flight. Larger units may cause the delay themselves. */
+    private static final int SLOW_ROUND_BASE_COUNT = 10;
+
+    /** For the same reason, it falls to nothing as the cluster's final rate rises between these multiples of the usual rate. */
+    private static final double MIN_SURGE_RATE_FACTOR = 1.5;
+
+    private static final double MAX_SURGE_RATE_FACTOR = 2;
+
     private static final double USUAL_TIME_CONSTANT_MILLIS = 10_000;
 
     /** At the usual load the window is this much larger, so that a failover or slow rounds do not fill it. */
@@ -152,6 +166,21 @@ final class CreditWindow {
     }
 
     double computeWindowCost() {
+        return Math.max(computeStateWindowCost(), computeSlowRoundWindowCost());
+    }
+
+    private double computeSlowRoundWindowCost() {
+        double usualRate = usualFinalRate.getAmountPerMilli();
+        if (isLoopLate || isUplinkFull() || usualRate == 0) {
+            return 0;
+        }
+        double fraction = (MAX_SURGE_RATE_FACTOR - meanFinalRate.getAmountPerMilli() / usualRate)
+                / (MAX_SURGE_RATE_FACTOR - MIN_SURGE_RATE_FACTOR);
+        return Math.clamp(fraction, 0, 1)
+                * Math.min(SLOW_ROUND_WINDOW_MILLIS * usualRate, (double) SLOW_ROUND_BASE_COUNT * getBaseCost());
+    }
+
+    private double computeStateWindowCost() {
         return switch (state) {
             case USUAL ->
                 Math.min(

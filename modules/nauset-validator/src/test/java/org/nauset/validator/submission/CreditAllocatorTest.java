@@ -317,6 +317,21 @@ final class CreditAllocatorTest {
     }
 
     @Test
+    void keepsAWindowForTheUsualRateWhileSlowRoundsDelayIt() {
+        int costPerSecond = 250_000;
+        runBlocks(30_000, costPerSecond);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        runBlocks(15_000, costPerSecond);
+
+        assertThat(allocator.getStatistics().windowCost()).isGreaterThan(4L * costPerSecond);
+        assertThat(stream.getCredit()).isZero();
+        runBlocks(5000, 2 * costPerSecond);
+        assertThat(allocator.getStatistics().windowCost()).isLessThan(4L * costPerSecond);
+    }
+
+    @Test
     void takesUnderOneMegabyteBeforeItKnowsAnyRate() {
         assertThat(allocator.getStatistics().windowCost()).isLessThan(1_000_000);
     }
@@ -329,6 +344,16 @@ final class CreditAllocatorTest {
     private void emptyWindow() {
         allocator.addOutstandingCost(FILLING_MEMBER, -(10 << 20));
         allocator.recordUnit(null);
+    }
+
+    /** @param costPerSecond what becomes final per validator */
+    private void runBlocks(int durationMillis, int costPerSecond) {
+        ClusterUsage usage = new ClusterUsage(0);
+        usage.setCommittee(COMMITTEE);
+        for (int index = 0; index < durationMillis / ROUND_MILLIS; index++) {
+            runRounds(ROUND_MILLIS, USUAL_ROUND_COUNT);
+            allocator.recordBlock((long) COMMITTEE.getValidatorCount() * costPerSecond * ROUND_MILLIS / 1000, usage);
+        }
     }
 
     /** Own units have a latency of 1 s. */

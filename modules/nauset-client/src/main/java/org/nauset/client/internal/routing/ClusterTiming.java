@@ -44,6 +44,11 @@ final class ClusterTiming {
     /** An entry's mean share of its envelope's header and signature. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+    /** A block of this size counts as full under any larger limits, because processor time runs short first. */
+    private static final double FULL_BLOCK_BYTES = 10 << 20;
+
+    private static final double FULL_BLOCK_ENTRIES = 1 << 17;
+
     private boolean isOverloaded;
     /** True if most of the links state a shortage. */
     private boolean lacksCredit;
@@ -75,10 +80,11 @@ final class ClusterTiming {
     }
 
     void setCommittee(Committee committee) {
-        maxBlockBytes =
-                (double) committee.getValidatorCount() * committee.parameters().maxUnitBytes();
-        maxBlockEntries =
-                (double) committee.getValidatorCount() * committee.parameters().maxUnitInstructions();
+        double validatorCount = committee.getValidatorCount();
+        maxBlockBytes = Math.min(
+                FULL_BLOCK_BYTES, validatorCount * committee.parameters().maxUnitBytes());
+        maxBlockEntries = Math.min(
+                FULL_BLOCK_ENTRIES, validatorCount * committee.parameters().maxUnitInstructions());
     }
 
     long getTimeoutMillis() {

@@ -18,19 +18,24 @@ public final class SlotTable<T> {
 
     private final int validatorCount;
     private final NavigableMap<Long, Row<T>> rows = new TreeMap<>();
-    /** Recently used rows, indexed by the low bits of the round. A round needs about n * n lookups. */
-    private final List<@Nullable Row<T>> cachedRows =
-            new ArrayList<>(Collections.<@Nullable Row<T>>nCopies(CACHED_ROW_COUNT, null));
+    /** Recent results of {@link #findRow}, null included, indexed by the low bits of the round. A round needs about n * n lookups. */
+    @SuppressWarnings("unchecked")
+    private final @Nullable Row<T>[] cachedRows = (Row<T>[]) new Row<?>[CACHED_ROW_COUNT];
+
+    private final long[] cachedRounds = new long[CACHED_ROW_COUNT];
 
     private int size;
 
     private static final class Row<T> {
-        final long round;
         final List<List<T>> slots;
+        /** Saves the cache misses of reading the slot's list. */
+        final @Nullable T[] firstValues;
+
         int creatorCount;
 
-        Row(long round, int validatorCount) {
-            this.round = round;
+        @SuppressWarnings("unchecked")
+        Row(int validatorCount) {
+            firstValues = (T[]) new Object[validatorCount];
             slots = new ArrayList<>(Collections.nCopies(validatorCount, List.of()));
         }
     }
@@ -46,16 +51,17 @@ public final class SlotTable<T> {
     }
 
     public @Nullable T findFirst(long round, int creator) {
-        List<T> values = getValues(round, creator);
-        return values.isEmpty() ? null : values.getFirst();
+        Row<T> row = findRow(round);
+        return row == null ? null : row.firstValues[creator];
     }
 
     /** The value in the reference's slot whose digest is the reference's. */
     public @Nullable T findValue(UnitReference reference, Function<T, UnitReference> referenceGetter) {
-        List<T> values = getValues(reference.round(), reference.creator());
-        // This runs for every parent of every unit, and the compiler does not eliminate an iterator here.
-        for (int index = 0; index < values.size(); index++) {
-            T value = values.get(index);
+        T first = findFirst(reference.round(), reference.creator());
+        if (first == null || referenceGetter.apply(first).equals(reference)) {
+            return first;
+        }
+        for (T value : getValues(reference.round(), reference.creator())) {
             if (referenceGetter.apply(value).equals(reference)) {
                 return value;
             }
@@ -93,7 +99,7 @@ public final class SlotTable<T> {
     public List<T> removeBelow(long lowestRound) {
         Map<Long, Row<T>> removedRows = rows.headMap(lowestRound);
         List<T> removed = collectValues(removedRows);
-        removedRows.keySet().forEach(this::evictRow);
+        removedRows.keySet().forEach(round -> cacheRow(round, null));
         removedRows.clear();
         size -= removed.size();
         return removed;
@@ -115,16 +121,15 @@ public final class SlotTable<T> {
     }
 
     private @Nullable Row<T> findRow(long round) {
-        Row<T> row = cachedRows.get(computeCacheIndex(round));
-        if (row == null || row.round != round) {
-            row = rows.get(round);
-            cachedRows.set(computeCacheIndex(round), row);
+        if (cachedRounds[computeCacheIndex(round)] != round) {
+            cacheRow(round, rows.get(round));
         }
-        return row;
+        return cachedRows[computeCacheIndex(round)];
     }
 
-    private void evictRow(long round) {
-        cachedRows.set(computeCacheIndex(round), null);
+    private void cacheRow(long round, @Nullable Row<T> row) {
+        cachedRounds[computeCacheIndex(round)] = round;
+        cachedRows[computeCacheIndex(round)] = row;
     }
 
     private static int computeCacheIndex(long round) {
@@ -132,13 +137,19 @@ public final class SlotTable<T> {
     }
 
     private void setValues(long round, int creator, List<T> values) {
-        Row<T> row = rows.computeIfAbsent(round, _ -> new Row<>(round, validatorCount));
+        Row<T> row = findRow(round);
+        if (row == null) {
+            row = new Row<>(validatorCount);
+            rows.put(round, row);
+            cacheRow(round, row);
+        }
+        row.firstValues[creator] = values.isEmpty() ? null : values.getFirst();
         List<T> previous = row.slots.set(creator, values);
         size += values.size() - previous.size();
         row.creatorCount += Integer.signum(values.size()) - Integer.signum(previous.size());
         if (row.creatorCount == 0) {
             rows.remove(round);
-            evictRow(round);
+            cacheRow(round, null);
         }
     }
 

@@ -11,6 +11,7 @@ import org.nauset.protocol.unit.UnitReference;
 /** A unit in the DAG. Its payload is in the log, and in memory while {@link UnitGraph} caches it. */
 public final class AdmittedUnit {
     private final SignedHeader signedHeader;
+    private final UnitReference reference;
     private final List<Digest> strongParentDigests;
     private final long location;
     private final Arrival arrival;
@@ -23,6 +24,7 @@ public final class AdmittedUnit {
 
     AdmittedUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location, Arrival arrival) {
         signedHeader = unit.unit().signedHeader();
+        reference = signedHeader.getReference();
         this.strongParentDigests = strongParentDigests;
         this.location = location;
         this.arrival = arrival;
@@ -30,9 +32,7 @@ public final class AdmittedUnit {
         payloadBytes = unit.unit().payload().getLength();
         hasRecord = UnitPayload.findRecordFrame(unit.unit().payload()) != null;
         envelopeCount = unit.envelopes().size();
-        instructionCount = unit.envelopes().stream()
-                .mapToInt(envelope -> envelope.getPayloads().size())
-                .sum();
+        instructionCount = unit.instructionCount();
     }
 
     public SignedHeader getSignedHeader() {
@@ -44,7 +44,7 @@ public final class AdmittedUnit {
     }
 
     public UnitReference getReference() {
-        return signedHeader.getReference();
+        return reference;
     }
 
     /** In ascending order of creator. May be empty if the parents were below the floor at admission. */

@@ -84,8 +84,7 @@ public final class ParentResolver {
         int creator = -1;
         for (Digest digest : strongParentDigests) {
             creator = header.strongParentCreators().nextSetBit(creator + 1);
-            AdmittedUnit first = graph.findFirstUnit(parentRound, creator);
-            if (first == null || !first.getReference().digest().equals(digest)) {
+            if (!digest.equals(graph.findFirstDigest(parentRound, creator))) {
                 hints.add(new UnitReference(creator, parentRound, digest));
             }
         }

@@ -69,11 +69,6 @@ public final class PendingUnit {
     }
 
     long getChargedBytes() {
-        long chargedBytes = (long) OVERHEAD_BYTES + unit.unit().payload().getLength();
-        for (Envelope envelope : unit.envelopes()) {
-            chargedBytes += ENVELOPE_OVERHEAD_BYTES
-                    + (long) INSTRUCTION_OVERHEAD_BYTES * envelope.getPayloads().size();
-        }
-        return chargedBytes;
+        return (long) OVERHEAD_BYTES + unit.unit().payload().getLength() + (long) ENVELOPE_OVERHEAD_BYTES * getEnvelopeCount() + (long) INSTRUCTION_OVERHEAD_BYTES * unit.instructionCount();
     }
 }

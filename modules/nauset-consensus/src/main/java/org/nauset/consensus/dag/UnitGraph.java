@@ -32,6 +32,9 @@ public final class UnitGraph {
     private final ValidatorStore store;
     private final long maxCachedBytes;
     private final SlotTable<AdmittedUnit> units;
+    /** The digests of units. Every unit looks up those of all its parents, and each further reference is a cache miss. */
+    private final SlotTable<Digest> digests;
+
     private final long[] newestRounds;
     private final SequencedMap<AdmittedUnit, VerifiedUnit> cachedUnits = new LinkedHashMap<>();
     private final Set<AdmittedUnit> unorderedUnitsWithPayload = new HashSet<>();
@@ -50,6 +53,7 @@ public final class UnitGraph {
         quorumRound = certifiedHeight;
         highestRound = certifiedHeight;
         units = new SlotTable<>(committee.getValidatorCount());
+        digests = new SlotTable<>(committee.getValidatorCount());
         newestRounds = new long[committee.getValidatorCount()];
         quorumCompletionCounts = Collections.nCopies(committee.getValidatorCount(), 0L);
     }
@@ -58,6 +62,7 @@ public final class UnitGraph {
         AdmittedUnit unit = new AdmittedUnit(verifiedUnit, strongParentDigests, location, arrival);
         UnitReference reference = unit.getReference();
         units.addValue(reference.round(), reference.creator(), unit);
+        digests.addValue(reference.round(), reference.creator(), reference.digest());
         newestRounds[reference.creator()] = Math.max(newestRounds[reference.creator()], reference.round());
         highestRound = Math.max(highestRound, reference.round());
         if (reference.round() > quorumRound && units.getCreatorCount(reference.round()) >= committee.getQuorumSize()) {
@@ -98,7 +103,7 @@ public final class UnitGraph {
 
     /** True if a child of reference need not wait for it. A unit that is ordered but not certified is admitted. */
     public boolean isSatisfied(UnitReference reference) {
-        return reference.round() < getFloor() || findUnit(reference) != null || history.isOrdered(reference);
+        return reference.round() < getFloor() || reference.digest().equals(findFirstDigest(reference.round(), reference.creator())) || findUnit(reference) != null || history.isOrdered(reference);
     }
 
     /** True if the unit is no longer sent to peers that fetch ancestors. */
@@ -113,8 +118,14 @@ public final class UnitGraph {
     /** The digest of one admitted or ordered unit in the slot. */
     @Nullable
     Digest findDigest(long round, int creator) {
-        AdmittedUnit unit = units.findFirst(round, creator);
-        return unit != null ? unit.getReference().digest() : history.findDigest(round, creator);
+        Digest digest = findFirstDigest(round, creator);
+        return digest != null ? digest : history.findDigest(round, creator);
+    }
+
+    /** The digest of {@link #findFirstUnit}. */
+    @Nullable
+    Digest findFirstDigest(long round, int creator) {
+        return digests.findFirst(round, creator);
     }
 
     /** Returns the unit with its payload, from the cache or the log. */
@@ -142,6 +153,7 @@ public final class UnitGraph {
     public void advanceFloor(long newCertifiedHeight) {
         certifiedHeight = newCertifiedHeight;
         units.removeBelow(getFloor()).forEach(this::releaseUnit);
+        digests.removeBelow(getFloor());
     }
 
     public long getFloor() {

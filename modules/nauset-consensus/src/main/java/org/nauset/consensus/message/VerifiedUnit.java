@@ -12,7 +12,12 @@ import org.nauset.protocol.unit.UnitReference;
  *
  * @param envelopes the well-formed envelopes of the payload
  */
-public record VerifiedUnit(Unit unit, List<Envelope> envelopes) {
+public record VerifiedUnit(Unit unit, List<Envelope> envelopes, int instructionCount) {
+    /** Counts on the decoding thread, in whose cache the envelopes are. */
+    public VerifiedUnit(Unit unit, List<Envelope> envelopes) {
+        this(unit, envelopes, envelopes.stream().mapToInt(envelope -> envelope.getPayloads().size()).sum());
+    }
+
     /** For a unit that this validator has created, or verified before it logged it. */
     public static VerifiedUnit parseTrustedUnit(Unit unit, Committee committee) {
         return new VerifiedUnit(unit, UnitPayload.parseEnvelopes(unit.payload(), committee));

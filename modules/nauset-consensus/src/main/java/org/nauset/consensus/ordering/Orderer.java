@@ -51,20 +51,26 @@ public final class Orderer {
         this.beacons = beacons;
     }
 
-    /** Adds a unit of round 1 or higher, after each of its parents that is neither ordered nor pruned. */
+    /**
+     * Adds a unit of round 1 or higher, after each of its parents that is neither ordered nor pruned.
+     *
+     * @param strongParentDigests in ascending order of creator
+     */
     public void addUnit(BatchUnit unit, List<Digest> strongParentDigests, List<UnitReference> weakParents) {
         long round = unit.reference().round();
         BitSet strongParentIndexes = new BitSet(validatorCount);
         VertexRound parentRound = rounds.get(round - 1);
         if (parentRound != null) {
+            int creator = -1;
             for (Digest digest : strongParentDigests) {
-                Vertex parent = parentRound.verticesByDigest.get(digest);
-                if (parent != null) {
-                    strongParentIndexes.set(parent.index);
+                creator = unit.strongParentCreators().nextSetBit(creator + 1);
+                int index = parentRound.findIndex(creator, digest);
+                if (index != VertexRound.NO_INDEX) {
+                    strongParentIndexes.set(index);
                 }
             }
         }
-        rounds.computeIfAbsent(round, _ -> new VertexRound()).addVertex(unit, strongParentIndexes, weakParents);
+        rounds.computeIfAbsent(round, _ -> new VertexRound(validatorCount)).addVertex(unit, strongParentIndexes, weakParents);
     }
 
     /** Returns the batch of the round after the history's height and appends it there, or null if it is undecided. */
@@ -157,20 +163,22 @@ public final class Orderer {
         long lowestRound = history.computeFloor(history.getHeight());
         List<BatchUnit> batch = new ArrayList<>();
         Deque<Vertex> stack = new ArrayDeque<>();
-        visitVertex(head, stack);
+        visitVertex(getRound(head.getRound()), head.index, stack);
         while (!stack.isEmpty()) {
             Vertex vertex = stack.pop();
             batch.add(vertex.unit);
             if (vertex.getRound() > lowestRound && !vertex.strongParentIndexes.isEmpty()) {
-                List<Vertex> parents = getRound(vertex.getRound() - 1).vertices;
-                vertex.strongParentIndexes.stream().forEach(index -> visitVertex(parents.get(index), stack));
+                VertexRound parentRound = getRound(vertex.getRound() - 1);
+                BitSet unvisitedIndexes = (BitSet) vertex.strongParentIndexes.clone();
+                unvisitedIndexes.andNot(parentRound.visitedIndexes);
+                for (int index = unvisitedIndexes.nextSetBit(0); index >= 0; index = unvisitedIndexes.nextSetBit(index + 1)) {
+                    visitVertex(parentRound, index, stack);
+                }
             }
             for (UnitReference parent : vertex.weakParents) {
                 if (parent.round() >= lowestRound && !history.isOrdered(parent)) {
-                    visitVertex(
-                            Objects.requireNonNull(
-                                    getRound(parent.round()).verticesByDigest.get(parent.digest())),
-                            stack);
+                    VertexRound parentRound = getRound(parent.round());
+                    visitVertex(parentRound, parentRound.findIndex(parent.creator(), parent.digest()), stack);
                 }
             }
         }
@@ -178,11 +186,12 @@ public final class Orderer {
         return batch;
     }
 
-    private void visitVertex(Vertex vertex, Deque<Vertex> stack) {
-        if (!vertex.isVisited && !history.isOrdered(vertex.unit.reference())) {
+    private void visitVertex(VertexRound round, int index, Deque<Vertex> stack) {
+        Vertex vertex = round.vertices.get(index);
+        if (!round.visitedIndexes.get(index) && !history.isOrdered(vertex.unit.reference())) {
             stack.push(vertex);
         }
-        vertex.isVisited = true;
+        round.visitedIndexes.set(index);
     }
 
     private Comparator<BatchUnit> createPriorityOrder() {

@@ -15,9 +15,6 @@ final class Vertex {
 
     final List<UnitReference> weakParents;
 
-    /** True once a batch has reached it, whether or not it was in that batch. */
-    boolean isVisited;
-
     Vertex(BatchUnit unit, int index, BitSet strongParentIndexes, List<UnitReference> weakParents) {
         this.unit = unit;
         this.index = index;

@@ -95,6 +95,9 @@ public final class SyncServer {
     public long serveRequests() {
         long nowMillis = ports.clock().getMonotonicMillis();
         snapshotLeases.expireLeases(nowMillis);
+        if (waitingRequests.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
         for (int peer : waitingRequests.keySet().stream()
                 .map(peer -> Map.entry(peer, budget.getDebtBytes(peer)))
                 .sorted(Map.Entry.comparingByValue())

@@ -1,5 +1,7 @@
 package org.nauset.consensus.context;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import org.nauset.consensus.message.PeerMessage;
@@ -11,6 +13,7 @@ public final class PeerOutbox {
     private final PeerNetwork network;
     private final Clock clock;
     private final List<PeerMessage> deferredMessages = new ArrayList<>();
+    private final Map<Integer, PeerMessage> deferredReplies = new TreeMap<>();
     private long minDelayMillis;
     private long deadlineMillis = Long.MAX_VALUE;
 
@@ -31,6 +34,12 @@ public final class PeerOutbox {
 
     public void broadcastWithin(long delayMillis, PeerMessage message) {
         deferredMessages.add(message);
+        requestFlush(delayMillis);
+    }
+
+    /** Replaces the peer's previous reply if that is still waiting, so that a peer's requests cannot fill memory. */
+    public void replyWithin(long delayMillis, int peer, PeerMessage reply) {
+        deferredReplies.put(peer, reply);
         requestFlush(delayMillis);
     }
 
@@ -56,6 +65,8 @@ public final class PeerOutbox {
     public void flushMessages() {
         deferredMessages.forEach(network::broadcast);
         deferredMessages.clear();
+        deferredReplies.forEach(network::send);
+        deferredReplies.clear();
         deadlineMillis = Long.MAX_VALUE;
     }
 

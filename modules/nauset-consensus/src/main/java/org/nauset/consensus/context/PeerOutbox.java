@@ -1,9 +1,9 @@
 package org.nauset.consensus.context;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.PeerNetwork;

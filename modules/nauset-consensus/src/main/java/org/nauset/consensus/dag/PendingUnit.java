@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -69,6 +68,9 @@ public final class PendingUnit {
     }
 
     long getChargedBytes() {
-        return (long) OVERHEAD_BYTES + unit.unit().payload().getLength() + (long) ENVELOPE_OVERHEAD_BYTES * getEnvelopeCount() + (long) INSTRUCTION_OVERHEAD_BYTES * unit.instructionCount();
+        return (long) OVERHEAD_BYTES
+                + unit.unit().payload().getLength()
+                + (long) ENVELOPE_OVERHEAD_BYTES * getEnvelopeCount()
+                + (long) INSTRUCTION_OVERHEAD_BYTES * unit.instructionCount();
     }
 }

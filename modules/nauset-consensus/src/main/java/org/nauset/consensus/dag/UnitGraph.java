@@ -103,7 +103,10 @@ public final class UnitGraph {
 
     /** True if a child of reference need not wait for it. A unit that is ordered but not certified is admitted. */
     public boolean isSatisfied(UnitReference reference) {
-        return reference.round() < getFloor() || reference.digest().equals(findFirstDigest(reference.round(), reference.creator())) || findUnit(reference) != null || history.isOrdered(reference);
+        return reference.round() < getFloor()
+                || reference.digest().equals(findFirstDigest(reference.round(), reference.creator()))
+                || findUnit(reference) != null
+                || history.isOrdered(reference);
     }
 
     /** True if the unit is no longer sent to peers that fetch ancestors. */

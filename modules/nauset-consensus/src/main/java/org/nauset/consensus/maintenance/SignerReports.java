@@ -39,7 +39,11 @@ final class SignerReports {
     void handleQuery(int peer, SignerQuery query, BitSet connectedPeers) {
         long millisSinceSigning =
                 ownSignedMillis == null ? ByteReader.MAX_COUNTER : context.getNowMillis() - ownSignedMillis;
-        context.outbox().replyWithin(QUERY_INTERVAL_MILLIS / 4, peer, new SignerReport(query.sentMillis(), millisSinceSigning, connectedPeers));
+        context.outbox()
+                .replyWithin(
+                        QUERY_INTERVAL_MILLIS / 4,
+                        peer,
+                        new SignerReport(query.sentMillis(), millisSinceSigning, connectedPeers));
     }
 
     void handleReport(int peer, SignerReport report) {

@@ -15,7 +15,12 @@ import org.nauset.protocol.unit.UnitReference;
 public record VerifiedUnit(Unit unit, List<Envelope> envelopes, int instructionCount) {
     /** Counts on the decoding thread, in whose cache the envelopes are. */
     public VerifiedUnit(Unit unit, List<Envelope> envelopes) {
-        this(unit, envelopes, envelopes.stream().mapToInt(envelope -> envelope.getPayloads().size()).sum());
+        this(
+                unit,
+                envelopes,
+                envelopes.stream()
+                        .mapToInt(envelope -> envelope.getPayloads().size())
+                        .sum());
     }
 
     /** For a unit that this validator has created, or verified before it logged it. */

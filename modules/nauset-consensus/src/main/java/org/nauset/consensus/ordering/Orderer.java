@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -70,7 +69,8 @@ public final class Orderer {
                 }
             }
         }
-        rounds.computeIfAbsent(round, _ -> new VertexRound(validatorCount)).addVertex(unit, strongParentIndexes, weakParents);
+        rounds.computeIfAbsent(round, _ -> new VertexRound(validatorCount))
+                .addVertex(unit, strongParentIndexes, weakParents);
     }
 
     /** Returns the batch of the round after the history's height and appends it there, or null if it is undecided. */
@@ -171,7 +171,9 @@ public final class Orderer {
                 VertexRound parentRound = getRound(vertex.getRound() - 1);
                 BitSet unvisitedIndexes = (BitSet) vertex.strongParentIndexes.clone();
                 unvisitedIndexes.andNot(parentRound.visitedIndexes);
-                for (int index = unvisitedIndexes.nextSetBit(0); index >= 0; index = unvisitedIndexes.nextSetBit(index + 1)) {
+                for (int index = unvisitedIndexes.nextSetBit(0);
+                        index >= 0;
+                        index = unvisitedIndexes.nextSetBit(index + 1)) {
                     visitVertex(parentRound, index, stack);
                 }
             }

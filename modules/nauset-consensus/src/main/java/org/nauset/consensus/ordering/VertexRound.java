@@ -1,11 +1,11 @@
 package org.nauset.consensus.ordering;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.UnitReference;
@@ -31,7 +31,9 @@ final class VertexRound {
 
     /** Returns NO_INDEX if the unit has not been added. */
     int findIndex(int creator, Digest digest) {
-        return digest.equals(firstDigests[creator]) ? firstIndexes[creator] : variantIndexes.getOrDefault(digest, NO_INDEX);
+        return digest.equals(firstDigests[creator])
+                ? firstIndexes[creator]
+                : variantIndexes.getOrDefault(digest, NO_INDEX);
     }
 
     void addVertex(BatchUnit unit, BitSet strongParentIndexes, List<UnitReference> weakParents) {

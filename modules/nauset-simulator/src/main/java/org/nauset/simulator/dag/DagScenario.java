@@ -75,7 +75,9 @@ public record DagScenario(int validatorCount, int gcDepth, String fixedVotes, Li
             orderer.addUnit(
                     new BatchUnit(references.get(index), 0, strongParentCreators),
                     node.strongParents().stream()
-                            .map(references::get).sorted().map(UnitReference::digest)
+                            .map(references::get)
+                            .sorted()
+                            .map(UnitReference::digest)
                             .toList(),
                     node.weakParents().stream().map(references::get).toList());
             for (List<BatchUnit> batch; (batch = orderer.pollBatch()) != null; ) {

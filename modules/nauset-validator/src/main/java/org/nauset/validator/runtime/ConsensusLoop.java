@@ -35,6 +35,7 @@ final class ConsensusLoop implements PeerInputHandler {
     private final ValidatorExtensions extensions;
     private final StatusPublisher publisher;
     private final Timer stepTimer;
+    private boolean hasSkippedPeerInput;
 
     ConsensusLoop(
             EpochRunner runner,
@@ -79,8 +80,14 @@ final class ConsensusLoop implements PeerInputHandler {
 
     private long runStep() {
         long startNanos = System.nanoTime();
+        // These release an own unit, a share or receipts, which would otherwise wait for a whole batch of peer input.
+        boolean hasUrgentInput =
+                !inputs.storeCallbacks().isEmpty() || inputs.tasks().hasCriticalResults();
+        hasSkippedPeerInput = hasUrgentInput && !hasSkippedPeerInput;
         inputs.storeCallbacks().runCallbacks(MAX_STORE_CALLBACKS_PER_STEP);
-        inputs.transport().pollInputs(this, MAX_LIVE_MESSAGES_PER_STEP, MAX_BULK_MESSAGES_PER_STEP);
+        if (!hasSkippedPeerInput) {
+            inputs.transport().pollInputs(this, MAX_LIVE_MESSAGES_PER_STEP, MAX_BULK_MESSAGES_PER_STEP);
+        }
         inputs.tasks().deliverResults();
         long deadlineMillis = Math.min(runner.runStep(), extensions.runStep());
         inputs.transport().flushFrames();

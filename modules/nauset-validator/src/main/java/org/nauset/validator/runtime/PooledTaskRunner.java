@@ -56,8 +56,12 @@ final class PooledTaskRunner implements TaskRunner {
         }
     }
 
+    boolean hasCriticalResults() {
+        return !criticalPool.results().isEmpty();
+    }
+
     boolean hasResults() {
-        return !criticalPool.results().isEmpty()
+        return hasCriticalResults()
                 || !verificationPool.results().isEmpty()
                 || !backgroundPool.results().isEmpty();
     }

@@ -221,7 +221,7 @@ public final class CreditAllocator {
                 hasShortage(),
                 isLoopLate || members.stream().anyMatch(member -> member.getWaitingCount() > 0 && !member.isHoarding()),
                 isLoopLate || unitLimit != null || latencyMillis > SATURATED_LATENCY_MILLIS);
-        window.recordRound(load, latencyMillis, detector.getState(), isLoopLate, nowMillis);
+        window.recordRound(load, detector.getState(), isLoopLate, nowMillis);
         for (MemberCredit member : members) {
             member.waitStartMillis =
                     member.getWaitingCount() == 0 ? Long.MAX_VALUE : Math.min(member.waitStartMillis, nowMillis);

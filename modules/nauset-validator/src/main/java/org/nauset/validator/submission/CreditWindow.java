@@ -15,13 +15,16 @@ final class CreditWindow {
     /** The window is the base cost plus this much of the final rate, so it grows while the latency is lower. */
     private static final double WINDOW_MILLIS = 1100;
 
-    /** Under overload, a full uplink scales the window by this. What exceeds that only waits in the send queues, and delays the votes too. */
-    private static final double UPLINK_FACTOR = 0.6;
+    /** The same under overload, where no factor enlarges the window. It exceeds the latency at the cluster's capacity. */
+    private static final double OVERLOAD_WINDOW_MILLIS = 1300;
 
     /** The smaller window itself relieves the uplink for a moment. */
     private static final long UPLINK_HOLD_MILLIS = 3000;
 
-    /** Unless the uplink is full, the base cost counts this often, so the window also grows at the latency of a slow disk. */
+    /**
+     * The base cost counts this often, so the window also grows at the latency of a slow disk. On a full uplink it would only wait in
+     * the send queues and delay the votes, so it is then just the window's minimum.
+     */
     private static final int BASE_FACTOR = 2;
 
     /**
@@ -61,6 +64,8 @@ final class CreditWindow {
     /** Slow rounds leave time for grants. A window that few large units use up would make them slower still, and oscillate. */
     private static final double SLOW_INTAKE_FRACTION = 0.17;
 
+    private static final double SLOW_ROUND_MILLIS = 250;
+
     /** Enough to fill the next unit while grants are on their way. */
     private static final double MAX_INTAKE_UNIT_COUNT = 1.2;
 
@@ -85,6 +90,8 @@ final class CreditWindow {
     /** The bytes in the mean validator's units. They show a rising load a whole latency before blocks do. */
     private final DecayingRate meanUnitRate = new DecayingRate(RATE_TIME_CONSTANT_MILLIS / 2);
 
+    private final DecayingRate roundRate = new DecayingRate(2 * RATE_TIME_CONSTANT_MILLIS);
+
     private int validatorCount;
     private long maxUnitBytes;
     private long outstandingCost;
@@ -100,7 +107,6 @@ final class CreditWindow {
     private long newFinalCost;
     private long blockMillis;
     private long unitMillis;
-    private long latencyMillis;
     private boolean isLoopLate;
     private long uplinkFullEndMillis = Long.MIN_VALUE;
     private State state = State.USUAL;
@@ -143,18 +149,18 @@ final class CreditWindow {
         delayedCost = costPerUnitByte * queue.getDelayedCost();
     }
 
-    void recordRound(ClusterLoad load, long latencyMillis, State state, boolean isLoopLate, long nowMillis) {
+    void recordRound(ClusterLoad load, State state, boolean isLoopLate, long nowMillis) {
         meanUnitRate.recordAmount((double) load.newPayloadBytes() / validatorCount, (double) (nowMillis - unitMillis));
+        roundRate.recordAmount(1, (double) (nowMillis - unitMillis));
         uplinkFullEndMillis = load.isUplinkFull() ? nowMillis + UPLINK_HOLD_MILLIS : uplinkFullEndMillis;
         unitMillis = nowMillis;
-        this.latencyMillis = latencyMillis;
         this.state = isLoopLate && state == State.USUAL ? State.SURGE : state;
         this.isLoopLate = isLoopLate;
     }
 
     void recordBlock(long cost, long nowMillis) {
         boolean isOverloaded = state == State.OVERLOAD;
-        double weight = isOverloaded && latencyMillis > WINDOW_MILLIS ? SLOW_BLOCK_WEIGHT : 1;
+        double weight = isOverloaded && hasSlowRounds() ? SLOW_BLOCK_WEIGHT : 1;
         long gapMillis = Math.min(nowMillis - blockMillis, isOverloaded ? Long.MAX_VALUE : MAX_BLOCK_GAP_MILLIS);
         blockMillis = nowMillis;
         ownFinalRate.recordAmount(weight * newFinalCost, weight * gapMillis);
@@ -189,7 +195,7 @@ final class CreditWindow {
             case SURGE -> computeSurgeWindowCost();
             case OVERLOAD ->
                 Math.max(
-                        (isUplinkFull() ? UPLINK_FACTOR : 1) * computeOverloadWindowCost(),
+                        computeOverloadWindowCost(),
                         isLoopLate ? 0 : USUAL_WINDOW_MILLIS * usualFinalRate.getAmountPerMilli());
         };
     }
@@ -200,22 +206,28 @@ final class CreditWindow {
 
     /** A validator without traffic of its own gets the mean validator's window, because gateways may fail over to it. */
     private double computeOverloadWindowCost() {
-        return getBaseCost() * (isUplinkFull() ? 1 : BASE_FACTOR) + computeRateCost();
+        return isUplinkFull()
+                ? Math.max((double) getBaseCost(), computeRateCost())
+                : getBaseCost() * BASE_FACTOR + computeRateCost();
     }
 
     private double computeRateCost() {
-        return WINDOW_MILLIS * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
+        return (state == State.OVERLOAD ? OVERLOAD_WINDOW_MILLIS : WINDOW_MILLIS)
+                * Math.max(ownFinalRate.getAmountPerMilli(), meanFinalRate.getAmountPerMilli());
     }
 
     /** What both limits leave, if they are multiplied by limitFactor. The merge delay is no backlog, so it raises them. */
     double computeRoom(double limitFactor) {
         double windowCost = limitFactor * computeWindowCost();
         double intakeCost = Math.min(
-                (state == State.OVERLOAD && latencyMillis > WINDOW_MILLIS ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION)
-                        * windowCost,
+                (state == State.OVERLOAD && hasSlowRounds() ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION) * windowCost,
                 limitFactor * unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
         return Math.min(delayedCost, INTAKE_FRACTION * windowCost)
                 + Math.min(windowCost - outstandingCost, intakeCost - queuedCost);
+    }
+
+    private boolean hasSlowRounds() {
+        return roundRate.getAmountPerMilli() * SLOW_ROUND_MILLIS < 1;
     }
 
     /** What the own member's reserve leaves, whatever other members have sent. */

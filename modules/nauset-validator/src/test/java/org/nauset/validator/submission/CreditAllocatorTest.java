@@ -312,8 +312,24 @@ final class CreditAllocatorTest {
 
         allocator.recordRound(new ClusterLoad(0, 0, 0, 0).withFullUplink(), 1000);
 
-        assertThat(allocator.getStatistics().windowCost()).isLessThan(windowCost / 2);
+        assertThat(allocator.getStatistics().windowCost()).isLessThanOrEqualTo(windowCost / 2);
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
+    }
+
+    /** Large units also fill the send queues of a wide uplink for a moment. */
+    @Test
+    void keepsTheWindowOfAHighRateIfTheUplinkIsFull() {
+        int costPerSecond = 2_500_000;
+        runRounds(20_000, USUAL_ROUND_COUNT);
+        fillWindow();
+        new Stream(1).requestCredit(PAYMENT_COST, false);
+        runRounds(2000, 10 * USUAL_ROUND_COUNT);
+        runBlocks(5000, costPerSecond);
+
+        allocator.recordRound(new ClusterLoad(0, 0, 0, 0).withFullUplink(), 1000);
+
+        assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
+        assertThat(allocator.getStatistics().windowCost()).isGreaterThan(costPerSecond);
     }
 
     @Test

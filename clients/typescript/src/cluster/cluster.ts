@@ -25,6 +25,8 @@ export interface ClusterOptions {
   preferredValidator?: number;
   /** By validator index, `host:port` in place of the committee's address. */
   addresses?: Record<number, string>;
+  /** `host:port` of the HTTP CONNECT proxy of every connection. By default, that of the variable `https_proxy`. */
+  proxyAddress?: string | undefined;
   /** An earlier result of getEpochProofs. Without it, a client starts from the validators of the genesis file. */
   epochProofs?: Buffer[];
   /** For tests. */
@@ -38,6 +40,7 @@ export class Cluster {
   committee: Committee;
   private readonly environment: Environment;
   private readonly addresses: Record<number, string>;
+  private readonly proxyAddress: string | undefined;
   /** Element i starts epoch i + 1. */
   private readonly epochProofs: Buffer[] = [];
 
@@ -50,6 +53,7 @@ export class Cluster {
     this.clock = this.environment.clock;
     this.homeIndex = options.preferredValidator ?? credentials.memberIndex;
     this.addresses = { ...options.addresses };
+    this.proxyAddress = options.proxyAddress;
     this.committee = createGenesisCommittee(genesis);
     this.addEpochProofs(0, options.epochProofs ?? []);
   }
@@ -60,9 +64,16 @@ export class Cluster {
 
   /** The channel closes when signal is aborted. */
   async openChannel(member: CommitteeMember, signal: AbortSignal): Promise<Channel> {
-    const { genesis, credentials, committee } = this;
+    const { genesis, credentials, committee, proxyAddress } = this;
     const target = { ...member, clientAddress: this.addresses[member.memberIndex] ?? member.clientAddress };
-    const channel = await this.environment.openChannel(genesis, credentials, committee.epoch, target, signal);
+    const channel = await this.environment.openChannel(
+      genesis,
+      credentials,
+      committee.epoch,
+      target,
+      signal,
+      proxyAddress,
+    );
     addAbortListener(signal, () => channel.close());
     signal.throwIfAborted();
     return channel;

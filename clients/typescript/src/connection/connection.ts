@@ -33,8 +33,9 @@ export class ValidatorConnection {
     private readonly validatorIndex: number,
     private readonly address: string,
     private readonly channel: Channel,
+    private readonly proxyAddress: string | undefined,
   ) {
-    this.cluster = new Cluster(genesis, credentials, {});
+    this.cluster = new Cluster(genesis, credentials, { proxyAddress });
   }
 
   static async open(
@@ -43,10 +44,11 @@ export class ValidatorConnection {
     validatorIndex: number,
     address = genesis.getMember(validatorIndex).client_address,
     signal?: AbortSignal,
+    proxyAddress?: string,
   ): Promise<ValidatorConnection> {
     const member = { ...getGenesisMember(genesis, validatorIndex), clientAddress: address };
-    const channel = await GrpcChannel.open(genesis, credentials, 0, member, signal);
-    return new ValidatorConnection(genesis, credentials, validatorIndex, address, channel);
+    const channel = await GrpcChannel.open(genesis, credentials, 0, member, signal, proxyAddress);
+    return new ValidatorConnection(genesis, credentials, validatorIndex, address, channel, proxyAddress);
   }
 
   /**
@@ -60,7 +62,11 @@ export class ValidatorConnection {
       addresses = { [this.validatorIndex]: this.address, ...addresses };
     }
     const epochProofs = this.cluster.getEpochProofs();
-    const cluster = new Cluster(this.genesis, this.credentials, { addresses, epochProofs });
+    const cluster = new Cluster(this.genesis, this.credentials, {
+      addresses,
+      epochProofs,
+      proxyAddress: this.proxyAddress,
+    });
     try {
       const { sequence, ordinal } = await runWithTimeout(SYSTEM_CLOCK, QUERY_TIMEOUT_MILLIS, undefined, (signal) =>
         queryCommittee(cluster, signal, createCursorQuery(cluster)),

@@ -8,6 +8,7 @@ import { V4_PROTOCOL_VERSION, VerificationError } from "../wire/encoding.js";
 import { type CommitteeMember, getGenesisMember } from "../wire/epoch.js";
 import type { Genesis } from "../wire/genesis.js";
 import type { ApiError, Channel, StreamCalls, SubmitResponse, SubmitStream, UnaryCalls } from "./channel.js";
+import { selectRoute } from "./socket.js";
 import { fetchCertificate, verifyEndorsement } from "./tls.js";
 
 const PROTO_FILE = fileURLToPath(new URL("../../../nauset.proto", import.meta.url));
@@ -25,6 +26,8 @@ const CHANNEL_OPTIONS: grpc.ChannelOptions = {
   "grpc-node.flow_control_window": 8 << 20,
   "grpc.enable_channelz": 0,
   "grpc.enable_retries": 0,
+  // selectRoute has applied the proxy variables.
+  "grpc.enable_http_proxy": 0,
 };
 
 export class GrpcChannel implements Channel {
@@ -40,8 +43,9 @@ export class GrpcChannel implements Channel {
     epoch: number,
     { memberIndex, clientAddress, validatorKey }: CommitteeMember,
     signal?: AbortSignal,
+    proxyAddress?: string,
   ): Promise<GrpcChannel> {
-    const certificate = await fetchCertificate(clientAddress, HANDSHAKE_TIMEOUT_MILLIS, signal);
+    const certificate = await fetchCertificate(clientAddress, HANDSHAKE_TIMEOUT_MILLIS, signal, proxyAddress);
     verifyEndorsement(genesis, memberIndex, certificate, validatorKey);
     const channelCredentials = grpc.credentials.createSsl(Buffer.from(certificate.toString()), null, null, {
       checkServerIdentity: (_host, presented) =>
@@ -55,7 +59,9 @@ export class GrpcChannel implements Channel {
     metadata.set("nauset-token-bin", token);
     metadata.set("nauset-epoch", `${epoch}`);
     metadata.set("nauset-protocol-version", `${V4_PROTOCOL_VERSION}`);
-    return new GrpcChannel(new grpc.Client(clientAddress, channelCredentials, CHANNEL_OPTIONS), metadata);
+    const { target, extraOptions } = selectRoute(clientAddress, proxyAddress);
+    const options = { ...CHANNEL_OPTIONS, ...extraOptions };
+    return new GrpcChannel(new grpc.Client(`dns:${target.path}`, channelCredentials, options), metadata);
   }
 
   callUnary<Name extends keyof UnaryCalls>(name: Name, request: UnaryCalls[Name][0], signal: AbortSignal) {

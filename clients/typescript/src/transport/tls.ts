@@ -71,6 +71,7 @@ export async function fetchCertificate(
   address: string,
   timeoutMillis: number,
   signal?: AbortSignal,
+  proxyAddress?: string,
 ): Promise<X509Certificate> {
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), timeoutMillis);
@@ -78,7 +79,7 @@ export async function fetchCertificate(
   let socket: TLSSocket | undefined;
   try {
     socket = connect({
-      socket: await openSocket(address, anySignal),
+      socket: await openSocket(address, anySignal, proxyAddress),
       minVersion: "TLSv1.3",
       ALPNProtocols: ["h2"],
       rejectUnauthorized: false,
@@ -91,7 +92,7 @@ export async function fetchCertificate(
     return certificate;
   } catch (error) {
     throw timeout.signal.aborted
-      ? new Error(`no TLS handshake with address=${address} within timeoutMillis=${timeoutMillis}`)
+      ? new Error(`no TLS handshake with address=${address} within timeoutMillis=${timeoutMillis}`, { cause: error })
       : error;
   } finally {
     clearTimeout(timer);

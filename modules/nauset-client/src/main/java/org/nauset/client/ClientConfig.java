@@ -26,6 +26,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param preferredValidators the validators to use first, in this order; if empty, the member's own
  * @param epochFile keeps the verified epoch proofs
  * @param requestSecretFile a key file with a durable gateway's request secret; see {@link Credentials#deriveRequestSecret}
+ * @param proxyAddress the HTTP CONNECT proxy of every connection to a validator; if null, the JVM's proxy settings apply
  */
 public record ClientConfig(
         Path genesisFile,
@@ -37,7 +38,8 @@ public record ClientConfig(
         int maxEnvelopeInstructions,
         int maxInFlightInstructions,
         Path epochFile,
-        @Nullable Path requestSecretFile) {
+        @Nullable Path requestSecretFile,
+        @Nullable NetworkAddress proxyAddress) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -63,7 +65,8 @@ public record ClientConfig(
                 file.hasKey("epoch_file")
                         ? file.getPath("epoch_file")
                         : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"),
-                file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null);
+                file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null,
+                file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null);
         file.rejectUnknownKeys();
         return config;
     }

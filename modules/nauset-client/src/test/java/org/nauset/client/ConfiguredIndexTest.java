@@ -126,6 +126,7 @@ class ConfiguredIndexTest {
                 1,
                 1,
                 directory.resolve("epochs.json"),
+                null,
                 null);
         try (ClientContext context = ClientContext.open(config)) {
             return context.getCommittee().epoch();

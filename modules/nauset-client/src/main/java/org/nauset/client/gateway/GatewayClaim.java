@@ -158,8 +158,8 @@ public final class GatewayClaim implements AutoCloseable {
                 throw createContentionError();
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw renewals.query.createFailure("quorumSize=" + committee.getQuorumSize()
-                        + " validators have not confirmed the claim on the gateway key within the timeout");
+                throw renewals.query.createFailure(context.addRoute("quorumSize=" + committee.getQuorumSize()
+                        + " validators have not confirmed the claim on the gateway key within the timeout"));
             }
             runStep();
             wait(RENEWAL_MILLIS);
@@ -209,9 +209,9 @@ public final class GatewayClaim implements AutoCloseable {
                 return false;
             }
             if (nowNanos - deadlineNanos >= 0 || renewals.query.findResult() != null) {
-                throw renewals.query.createFailure(
+                throw renewals.query.createFailure(context.addRoute(
                         "replyCount=" + countGrants(nowNanos) + " within the timeout; expected quorumSize="
-                                + renewals.directory.getCommittee().getQuorumSize());
+                                + renewals.directory.getCommittee().getQuorumSize()));
             }
             wait(RENEWAL_MILLIS);
         }

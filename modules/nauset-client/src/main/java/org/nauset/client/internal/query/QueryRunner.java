@@ -116,7 +116,7 @@ public final class QueryRunner {
             if (result != null
                     || computeRemainingTime().isNegative()
                     || Thread.currentThread().isInterrupted()) {
-                throw query.createFailure(failureMessage.get());
+                throw query.createFailure(context.addRoute(failureMessage.get()));
             }
             transport.deliverReply(query, Math.min(query.runStep() - getMillis(), MAX_WAIT_MILLIS));
         }

@@ -1,5 +1,6 @@
 package org.nauset.client.internal.transport;
 
+import com.google.common.net.HostAndPort;
 import io.grpc.EquivalentAddressGroup;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.NameResolver;
@@ -15,9 +16,10 @@ import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.SocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.NetworkAddress;
 
@@ -29,9 +31,14 @@ final class AddressResolverProvider extends NameResolverProvider {
     static final String TARGET = "nauset:///validator";
 
     private final String address;
+    private final @Nullable NetworkAddress proxyAddress;
 
-    /** @param address any text that a member has announced */
-    AddressResolverProvider(String address) {
+    /**
+     * @param address any text that a member has announced
+     * @param proxyAddress if null, the JVM's proxy settings apply
+     */
+    AddressResolverProvider(String address, @Nullable NetworkAddress proxyAddress) {
+        this.proxyAddress = proxyAddress;
         this.address = address;
     }
 
@@ -55,32 +62,53 @@ final class AddressResolverProvider extends NameResolverProvider {
         return 0;
     }
 
-    /** Returns null for a direct connection. gRPC's own detector ignores the proxy for a host with an underscore. Blocks. */
-    static @Nullable HttpConnectProxiedSocketAddress findProxiedAddress(
-            NetworkAddress target, @Nullable ProxySelector selector) throws IOException {
-        URI targetUri = URI.create("https://" + target);
-        Proxy proxy =
-                selector == null ? Proxy.NO_PROXY : selector.select(targetUri).get(0);
-        if (proxy.type() != Proxy.Type.HTTP || !(proxy.address() instanceof InetSocketAddress configured)) {
-            return null;
+    /** Returns the addresses to try, in order. Behind a proxy, only the proxy looks up the host of target. Blocks. */
+    static List<SocketAddress> resolveRoutes(NetworkAddress target, @Nullable NetworkAddress configuredProxy)
+            throws IOException {
+        NetworkAddress proxy = configuredProxy != null ? configuredProxy : findJvmProxy(target);
+        NetworkAddress firstHop = proxy != null ? proxy : target;
+        List<SocketAddress> routes = new ArrayList<>();
+        for (InetAddress host : InetAddress.getAllByName(firstHop.host())) {
+            InetSocketAddress resolved = new InetSocketAddress(host, firstHop.port());
+            routes.add(proxy != null ? createTunnelAddress(target, resolved) : resolved);
         }
-        InetAddress proxyHost = InetAddress.getByName(configured.getHostString());
+        return routes;
+    }
+
+    /** gRPC's own detector ignores the proxy for a host with an underscore. */
+    private static @Nullable NetworkAddress findJvmProxy(NetworkAddress target) {
+        ProxySelector selector = ProxySelector.getDefault();
+        Proxy proxy = selector == null
+                ? Proxy.NO_PROXY
+                : selector.select(toUri(target)).get(0);
+        return proxy.type() == Proxy.Type.HTTP && proxy.address() instanceof InetSocketAddress configured
+                ? NetworkAddress.parse(HostAndPort.fromParts(configured.getHostString(), configured.getPort())
+                        .toString())
+                : null;
+    }
+
+    private static SocketAddress createTunnelAddress(NetworkAddress target, InetSocketAddress proxy)
+            throws IOException {
         HttpConnectProxiedSocketAddress.Builder builder = HttpConnectProxiedSocketAddress.newBuilder()
                 .setTargetAddress(InetSocketAddress.createUnresolved(target.host(), target.port()))
-                .setProxyAddress(new InetSocketAddress(proxyHost, configured.getPort()));
+                .setProxyAddress(proxy);
         PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
-                configured.getHostString(),
-                proxyHost,
-                configured.getPort(),
+                proxy.getHostString(),
+                proxy.getAddress(),
+                proxy.getPort(),
                 "https",
                 "",
                 null,
-                targetUri.toURL(),
+                toUri(target).toURL(),
                 Authenticator.RequestorType.PROXY);
         if (login != null) {
             builder.setUsername(login.getUserName()).setPassword(new String(login.getPassword()));
         }
         return builder.build();
+    }
+
+    private static URI toUri(NetworkAddress target) {
+        return URI.create("https://" + target);
     }
 
     private final class AddressResolver extends NameResolver {
@@ -120,18 +148,15 @@ final class AddressResolverProvider extends NameResolverProvider {
         /** Blocks. */
         private StatusOr<List<EquivalentAddressGroup>> resolveAddresses() {
             try {
-                NetworkAddress parsed = NetworkAddress.parse(address);
-                SocketAddress proxied = findProxiedAddress(parsed, ProxySelector.getDefault());
-                return StatusOr.fromValue(
-                        proxied != null
-                                ? List.of(new EquivalentAddressGroup(proxied))
-                                : Stream.of(InetAddress.getAllByName(parsed.host()))
-                                        .map(host ->
-                                                new EquivalentAddressGroup(new InetSocketAddress(host, parsed.port())))
-                                        .toList());
+                return StatusOr.fromValue(resolveRoutes(NetworkAddress.parse(address), proxyAddress).stream()
+                        .map(EquivalentAddressGroup::new)
+                        .toList());
             } catch (IOException | IllegalArgumentException exception) {
+                String setting = proxyAddress != null && exception instanceof UnknownHostException
+                        ? "proxy_address=" + proxyAddress
+                        : "address=" + address;
                 return StatusOr.fromStatus(Status.UNAVAILABLE.withDescription(
-                        "cannot resolve address=" + address + ": " + exception.getMessage()));
+                        "cannot resolve " + setting + ": " + exception.getMessage()));
             }
         }
     }

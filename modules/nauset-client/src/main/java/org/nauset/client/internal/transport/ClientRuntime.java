@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
@@ -56,6 +58,7 @@ public final class ClientRuntime implements AutoCloseable {
     private final Genesis genesis;
     private final SigningContext signingContext;
     private final Map<Integer, NetworkAddress> addressOverrides;
+    private final @Nullable NetworkAddress proxyAddress;
     private final Map<Member, SslContext> tlsContexts = new ConcurrentHashMap<>();
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
@@ -64,15 +67,20 @@ public final class ClientRuntime implements AutoCloseable {
 
     private final ExecutorService workerExecutor = createExecutor(WORKER_THREAD_COUNT, "nauset-client-worker");
 
-    /** @param addressOverrides by validator index, in place of the members' client addresses */
+    /**
+     * @param addressOverrides by validator index, in place of the members' client addresses
+     * @param proxyAddress the HTTP CONNECT proxy of every channel; if null, the JVM's proxy settings apply
+     */
     public ClientRuntime(
             Genesis genesis,
             SigningContext signingContext,
             Map<Integer, NetworkAddress> addressOverrides,
+            @Nullable NetworkAddress proxyAddress,
             int threadCount) {
         this.genesis = genesis;
         this.signingContext = signingContext;
         this.addressOverrides = Map.copyOf(addressOverrides);
+        this.proxyAddress = proxyAddress;
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 CallbackGuard.createThreadFactory("nauset-client-io"),
@@ -92,6 +100,10 @@ public final class ClientRuntime implements AutoCloseable {
         return workerExecutor;
     }
 
+    public String addRoute(String message) {
+        return proxyAddress == null ? message : message + "; all connections use proxy_address=" + proxyAddress;
+    }
+
     /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
     @SuppressWarnings("deprecation") // The alternative to nameResolverFactory is a registry for the whole process.
     public ManagedChannel openChannel(Member member, EventLoop eventLoop) {
@@ -99,9 +111,10 @@ public final class ClientRuntime implements AutoCloseable {
             throw new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
         }
         NetworkAddress override = addressOverrides.get(member.memberIndex());
+        String address = override == null ? member.clientAddress() : override.toString();
         return NettyChannelBuilder.forTarget(AddressResolverProvider.TARGET)
-                .nameResolverFactory(
-                        new AddressResolverProvider(override == null ? member.clientAddress() : override.toString()))
+                .nameResolverFactory(new AddressResolverProvider(address, proxyAddress))
+                .intercept(proxyAddress == null ? List.of() : List.of(new ProxyErrorInterceptor(proxyAddress, address)))
                 .eventLoopGroup(eventLoop)
                 .channelFactory(
                         () -> FrameGuard.guardChannel(

@@ -14,7 +14,6 @@ import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,9 +21,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.management.ListenerNotFoundException;
-import javax.management.NotificationEmitter;
-import javax.management.NotificationListener;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.validator.config.SoftwareVersion;
 
@@ -37,11 +33,6 @@ public final class ProcessMetrics implements AutoCloseable {
 
     private final MetricRegistry metrics;
     private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
-    private final LiveHeapGauge liveHeap = new LiveHeapGauge(ProcessMetrics::computeHeapAfterGcBytes, System::gc);
-    private final NotificationListener collectionListener = (notification, handback) -> liveHeap.handleCollection();
-    private final List<NotificationEmitter> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .map(NotificationEmitter.class::cast)
-            .toList();
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Map<String, AtomicLong> cpuNanosByPool = new HashMap<>();
     private Map<Long, Long> sampledCpuNanosByThread = Map.of();
@@ -66,8 +57,7 @@ public final class ProcessMetrics implements AutoCloseable {
         metrics.addGauge(
                 "heap_after_gc_bytes",
                 "Heap in use after the latest garbage collection; an upper bound of the live heap.",
-                liveHeap::getHeapBytes);
-        collectors.forEach(collector -> collector.addNotificationListener(collectionListener, null, null));
+                ProcessMetrics::computeHeapAfterGcBytes);
         metrics.addGauge(
                 "heap_max_bytes",
                 "The limit of the heap.",
@@ -76,11 +66,8 @@ public final class ProcessMetrics implements AutoCloseable {
     }
 
     @Override
-    public void close() throws ListenerNotFoundException {
+    public void close() {
         gcMetrics.close();
-        for (NotificationEmitter collector : collectors) {
-            collector.removeNotificationListener(collectionListener);
-        }
     }
 
     /** Adds differences, so that the total of a pool does not fall when one of its threads ends. */

@@ -8,12 +8,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 
 /** The recently appended or read blocks, bounded by the heap that they retain. Thread-safe. */
 final class BlockCache {
     /** An Entry with its Bytes, Digest and Attributes, and its list slot. */
     private static final int HEAP_BYTES_PER_ENTRY = 190;
 
+    /** A PayloadRun with its envelope's objects, and the digest and offsets of each payload. */
+    private static final int HEAP_BYTES_PER_RUN = 350;
+
+    private static final int HEAP_BYTES_PER_RUN_ENTRY = 40;
     private static final int HEAP_BYTES_PER_BATCH_UNIT = 160;
     private static final int HEAP_BYTES_PER_BLOCK = 1024;
 
@@ -34,10 +40,15 @@ final class BlockCache {
 
     /** The heap that the block needs besides its payloads. */
     static long computeObjectBytes(CertifiedBlock block) {
-        return HEAP_BYTES_PER_BLOCK
+        long totalBytes = HEAP_BYTES_PER_BLOCK
                 + (long) block.tree().getSizeBytes()
-                + (long) block.batch().size() * HEAP_BYTES_PER_BATCH_UNIT
-                + (long) block.entries().size() * HEAP_BYTES_PER_ENTRY;
+                + (long) block.batch().size() * HEAP_BYTES_PER_BATCH_UNIT;
+        for (EntryRun run : EntryList.listRuns(block.entries())) {
+            totalBytes += run instanceof Entry
+                    ? HEAP_BYTES_PER_ENTRY
+                    : HEAP_BYTES_PER_RUN + (long) run.getEntryCount() * HEAP_BYTES_PER_RUN_ENTRY;
+        }
+        return totalBytes;
     }
 
     void addBlock(CertifiedBlock block) {
@@ -69,9 +80,9 @@ final class BlockCache {
     private static int computeRetainedBytes(CertifiedBlock block) {
         long totalBytes = computeObjectBytes(block);
         byte[] previousArray = null;
-        for (Entry entry : block.entries()) {
-            if (entry.payload().getArray() != previousArray) {
-                previousArray = entry.payload().getArray();
+        for (EntryRun run : EntryList.listRuns(block.entries())) {
+            if (run.getPayloadArray() != previousArray) {
+                previousArray = run.getPayloadArray();
                 totalBytes += previousArray.length;
             }
         }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Digest;
@@ -169,9 +170,10 @@ final class StoredBlocks implements BlockArchive {
             return NOT_FOUND;
         }
         for (CertifiedBlock block : unindexedBlocks.values()) {
-            for (Entry entry : block.entries()) {
-                if (key.matchesEntry(entry)) {
-                    return entry.position();
+            for (EntryRun run : EntryList.listRuns(block.entries())) {
+                long position = key.findPosition(run);
+                if (position != NOT_FOUND) {
+                    return position;
                 }
             }
         }

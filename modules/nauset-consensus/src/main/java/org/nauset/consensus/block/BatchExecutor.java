@@ -95,7 +95,8 @@ final class BatchExecutor {
         }
         if (!isStarted) {
             isStarted = true;
-            draft.hasGeneratedEntries = draft.entries.addAll(ledger.startBlock(draft.timestampMillis));
+            ledger.startBlock(draft.timestampMillis).forEach(draft::addEntries);
+            draft.hasGeneratedEntries = draft.getEntryCount() > 0;
         }
         for (; unitIndex < draft.executedUnits.size(); unitIndex++) {
             if (!executeUnit(draft.executedUnits.get(unitIndex), draft)) {
@@ -128,9 +129,10 @@ final class BatchExecutor {
             cursor = new UnitCursor(verification.getVerdicts(checkedUnit), graph.loadEnvelopes(unit));
         }
         UnitCursor current = cursor;
-        Ledger.EntrySink sink = (payloadIndex, entry) -> {
-            current.includedInstructions.set(current.instructionIndex + payloadIndex);
-            draft.entries.add(entry);
+        Ledger.EntrySink sink = (payloadIndex, run) -> {
+            int firstIndex = current.instructionIndex + payloadIndex;
+            current.includedInstructions.set(firstIndex, firstIndex + run.getEntryCount());
+            draft.addEntries(run);
         };
         for (int index = current.outcomes.size(); index < current.envelopes.size(); index++) {
             Envelope envelope = current.envelopes.get(index);
@@ -139,7 +141,7 @@ final class BatchExecutor {
                 return false;
             }
             current.outcomes.add(outcome);
-            current.instructionIndex += envelope.getPayloads().size();
+            current.instructionIndex += envelope.getPayloadCount();
         }
         if (!current.includedInstructions.isEmpty()) {
             draft.sources.add(new ValidatorStore.EntrySource(unit.getLocation(), current.includedInstructions));

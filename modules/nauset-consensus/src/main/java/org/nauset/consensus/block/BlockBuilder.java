@@ -90,7 +90,7 @@ public final class BlockBuilder {
         long entryCount = 0;
         for (BlockDraft draft : uncertifiedDrafts) {
             sourceBytes += draft.sourceBytes;
-            entryCount += draft.entries.size();
+            entryCount += draft.getEntryCount();
         }
         return state.isEpochComplete() || sourceBytes >= maxUncertifiedBytes || entryCount >= maxUncertifiedEntryCount;
     }

@@ -2,7 +2,6 @@ package org.nauset.consensus.block;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +19,8 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.control.ControlRecord;
@@ -39,6 +39,7 @@ final class BlockDraft {
 
     /** The parts of the header that cost time to compute. */
     record Digests(
+            EntryList entries,
             MerkleTree tree,
             long payloadBytes,
             Digest batchDigest,
@@ -59,10 +60,12 @@ final class BlockDraft {
     final Deque<RecordExecutor.Candidate> recordCandidates = new ArrayDeque<>();
 
     final List<ControlRecord> records = new ArrayList<>();
-    final List<Entry> entries = new ArrayList<>();
+    private final List<EntryRun> runs = new ArrayList<>();
     final List<ValidatorStore.EntrySource> sources = new ArrayList<>();
     /** For each own unit in the batch, one outcome per envelope. */
     final Map<UnitReference, List<EnvelopeOutcome>> ownOutcomes = new HashMap<>();
+
+    private int entryCount;
 
     /** The payload bytes of the units in sources, which the entries keep in memory. */
     long sourceBytes;
@@ -85,13 +88,24 @@ final class BlockDraft {
         this.timestampMillis = timestampMillis;
     }
 
+    void addEntries(EntryRun run) {
+        runs.add(run);
+        entryCount += run.getEntryCount();
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
     Digests computeDigests() {
+        EntryList entries = new EntryList(runs);
         MerkleTree tree = new MerkleTree(entries);
         BlockInboxes inboxes =
                 inboxState == null ? BlockInboxes.NONE : BlockInboxes.compute(inboxState.lengths(), entries, tree);
         return new Digests(
+                entries,
                 tree,
-                entries.stream().mapToLong(Entry::getContentBytes).sum(),
+                runs.stream().mapToLong(EntryRun::getContentBytes).sum(),
                 new Batch(batch, records).computeDigest(),
                 snapshotState.isEmpty() ? Digest.ZERO : Snapshot.computeStateDigest(snapshotState),
                 inboxes,
@@ -105,7 +119,7 @@ final class BlockDraft {
                 height,
                 previousDigest,
                 firstPosition,
-                entries.size(),
+                entryCount,
                 computed.payloadBytes(),
                 computed.tree().getRoot(),
                 computed.batchDigest(),
@@ -119,11 +133,6 @@ final class BlockDraft {
     CertifiedBlock createBlock(Checkpoint checkpoint) {
         Digests computed = Objects.requireNonNull(digests);
         return new CertifiedBlock(
-                checkpoint,
-                batch,
-                List.copyOf(records),
-                Collections.unmodifiableList(entries),
-                computed.tree(),
-                computed.inboxes());
+                checkpoint, batch, List.copyOf(records), computed.entries(), computed.tree(), computed.inboxes());
     }
 }

@@ -4,6 +4,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.ledger.Ledger;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
@@ -127,7 +128,7 @@ public final class ReplicatedState {
 
     void applyBlock(CertifiedBlock block) {
         history.appendBatch(block.batch());
-        block.entries().forEach(ledger::applyEntry);
+        EntryList.listRuns(block.entries()).forEach(ledger::applyEntries);
         block.records().forEach(this::applyRecord);
     }
 }

@@ -153,7 +153,7 @@ public final class AncestorEnvelopes implements UnitAncestry {
     @Override
     public boolean mayPrecedePassedDeadline(Envelope envelope) {
         return envelope.hasDeadlines()
-                && IntStream.range(0, envelope.getPayloads().size())
+                && IntStream.range(0, envelope.getPayloadCount())
                         .mapToLong(envelope::getDeadlineMillis)
                         .anyMatch(deadlineMillis ->
                                 time.minBlockMillis() <= deadlineMillis && deadlineMillis < time.clockMillis());

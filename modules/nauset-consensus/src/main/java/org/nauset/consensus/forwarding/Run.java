@@ -69,13 +69,13 @@ final class Run {
 
     private boolean canExtend(Envelope envelope, ProtocolParameters parameters) {
         return sizeBytes + envelope.getContentBytes() <= Math.min(MAX_BYTES, parameters.maxEnvelopeBytes())
-                && instructionCount + envelope.getPayloads().size() <= ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS
+                && instructionCount + envelope.getPayloadCount() <= ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS
                 && envelope.isContinuationOf(parts.getLast());
     }
 
     private void addPart(int index, Envelope envelope) {
         sizeBytes += parts.isEmpty() ? UnitPayload.getFramedBytes(envelope) : envelope.getContentBytes();
-        instructionCount += envelope.getPayloads().size();
+        instructionCount += envelope.getPayloadCount();
         parts.add(envelope);
         indexes.add(index);
     }

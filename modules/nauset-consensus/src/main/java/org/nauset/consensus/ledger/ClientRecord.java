@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -129,6 +129,11 @@ public final class ClientRecord {
                         && finalSequences.containsSequence(sequence));
     }
 
+    /** The lowest final sequence number above this open one, or Long.MAX_VALUE. */
+    long findNextFinalSequence(long sequence) {
+        return finalSequences == null ? Long.MAX_VALUE : finalSequences.findNextSequence(sequence);
+    }
+
     /** The number of ranges of open sequence numbers that have a final one above them. */
     int getGapCount() {
         return finalSequences == null ? 0 : finalSequences.getRunCount();
@@ -143,24 +148,24 @@ public final class ClientRecord {
         return lastPosition < certifiedEndPosition ? nextOrdinal : minCertifiedEntryCount;
     }
 
-    synchronized void applyEntry(Entry entry, long certifiedEndPosition) {
-        if (entry.ordinal() != nextOrdinal) {
+    synchronized void applyEntries(EntryRun run, long certifiedEndPosition) {
+        if (run.ordinal() != nextOrdinal) {
             throw new IllegalStateException(
-                    "ordinal=" + entry.ordinal() + " at position=" + entry.position() + "; expected " + nextOrdinal);
+                    "ordinal=" + run.ordinal() + " at position=" + run.position() + "; expected " + nextOrdinal);
         }
         minCertifiedEntryCount = getMinCertifiedEntryCount(certifiedEndPosition);
-        lastPosition = entry.position();
-        nextOrdinal = entry.ordinal() + 1;
-        if (entry.kind() == EntryKind.REVOCATION) {
+        lastPosition = run.position() + run.getEntryCount() - 1;
+        nextOrdinal = run.ordinal() + run.getEntryCount();
+        if (run.kind() == EntryKind.REVOCATION) {
             isRevoked = true;
-        } else if (entry.kind() == EntryKind.OPEN_SESSION) {
-            SessionStart start = Objects.requireNonNull(entry.attributes().getSessionStart());
+        } else if (run.kind() == EntryKind.OPEN_SESSION) {
+            SessionStart start = Objects.requireNonNull(run.getAttributes(0).getSessionStart());
             sessionId = start.sessionId();
             lowestOpenSequence = start.firstSequence();
             finalSequences = null;
-        } else if (entry.kind().usesGatewaySequence()) {
-            markFinal(entry.sequence());
-            if (entry.attributes().hasSessionRequestDigest()) {
+        } else if (run.kind().usesGatewaySequence()) {
+            markFinal(run.sequence(), run.sequence() + run.getEntryCount());
+            if (run.hasSessionRequestDigest()) {
                 usedSession = sessionId.number();
             }
         }
@@ -206,13 +211,13 @@ public final class ClientRecord {
         usedSession = reader.readCounter("usedSession");
     }
 
-    private void markFinal(long sequence) {
-        if (sequence != lowestOpenSequence) {
-            addFinalRange(sequence, sequence + 1);
+    private void markFinal(long firstSequence, long endSequence) {
+        if (firstSequence != lowestOpenSequence) {
+            addFinalRange(firstSequence, endSequence);
         } else if (finalSequences == null) {
-            lowestOpenSequence = sequence + 1;
+            lowestOpenSequence = endSequence;
         } else {
-            lowestOpenSequence = finalSequences.removeRun(sequence + 1);
+            lowestOpenSequence = finalSequences.removeRun(endSequence);
             finalSequences = finalSequences.getRunCount() == 0 ? null : finalSequences;
         }
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.EnvelopeOutcome;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.crypto.HpkeKeys;
 import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
@@ -213,9 +213,9 @@ public final class ClientRegistry {
                 && gapCounts[gateway.getIdentity().memberIndex()] < maxGapsPerMember;
     }
 
-    void applyEntry(ClientRecord client, Entry entry) {
+    void applyEntries(ClientRecord client, EntryRun run) {
         int previousGapCount = client.getGapCount();
-        client.applyEntry(entry, certifiedEndPosition);
+        client.applyEntries(run, certifiedEndPosition);
         gapCounts[client.getIdentity().memberIndex()] += client.getGapCount() - previousGapCount;
     }
 

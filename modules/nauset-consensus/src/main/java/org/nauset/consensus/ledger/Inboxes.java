@@ -3,7 +3,7 @@ package org.nauset.consensus.ledger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -30,24 +30,26 @@ final class Inboxes {
         endOrdinals = Arrays.copyOf(endOrdinals, committee.nextMemberIndex());
     }
 
-    /** True for an entry without recipients. */
-    boolean isDeliverable(Entry entry) {
-        List<Integer> recipients = entry.attributes().getRecipients();
+    /** True for attributes without recipients. */
+    boolean isDeliverable(Attributes attributes, int senderIndex) {
+        List<Integer> recipients = attributes.getRecipients();
         if (recipients.isEmpty()) {
             return true;
         }
-        int directoryVersion = entry.attributes().getDirectoryVersion();
+        int directoryVersion = attributes.getDirectoryVersion();
         for (int recipient : recipients) {
             if (!canBeParty(recipient, directoryVersion)) {
                 return false;
             }
         }
-        return canBeParty(entry.memberIndex(), directoryVersion);
+        return canBeParty(senderIndex, directoryVersion);
     }
 
-    void applyEntry(Entry entry) {
-        for (int recipient : entry.attributes().getRecipients()) {
-            endOrdinals[recipient]++;
+    void applyEntries(EntryRun run) {
+        for (int index = 0; index < run.getEntryCount() && run.mayHaveRecipients(); index++) {
+            for (int recipient : run.getAttributes(index).getRecipients()) {
+                endOrdinals[recipient]++;
+            }
         }
     }
 

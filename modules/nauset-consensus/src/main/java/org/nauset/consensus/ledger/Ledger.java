@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryRun;
+import org.nauset.protocol.block.PayloadRun;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.WireFormat;
@@ -20,10 +22,10 @@ import org.nauset.protocol.genesis.Committee;
 
 /** Decides which instructions of an ordered envelope become entries, and gives them positions and ordinals. */
 public final class Ledger {
-    /** Receives each new entry with the index of its payload in the envelope. */
+    /** Receives the new entries, each run with the index of its first payload in the envelope. */
     @FunctionalInterface
     public interface EntrySink {
-        void addEntry(int payloadIndex, Entry entry);
+        void addEntries(int payloadIndex, EntryRun run);
     }
 
     /**
@@ -65,7 +67,7 @@ public final class Ledger {
         List<Entry> entries = new ArrayList<>();
         ClientRecord client;
         while (entries.size() < MAX_REVOCATIONS_PER_BLOCK && (client = registry.findClientToRevoke()) != null) {
-            entries.add(appendEntry(
+            entries.add(appendEntries(
                     client,
                     new Entry(
                             getFormat(),
@@ -137,24 +139,24 @@ public final class Ledger {
         };
     }
 
-    /** Applies the next entry of a certified block. */
-    public void applyEntry(Entry entry) {
-        if (entry.position() != nextPosition) {
+    /** Applies the next entries of a certified block. */
+    public void applyEntries(EntryRun run) {
+        if (run.position() != nextPosition) {
             throw new IllegalStateException(
-                    "certified entry has position=" + entry.position() + "; expected " + nextPosition);
+                    "certified entry has position=" + run.position() + "; expected " + nextPosition);
         }
-        if (entry.kind() == EntryKind.ENCRYPTION_KEY) {
-            appendKeyEntry(entry);
+        if (run.kind() == EntryKind.ENCRYPTION_KEY) {
+            appendKeyEntry(run.getEntry(0));
             return;
         }
-        ClientRecord client = entry.kind().isRegistration()
-                ? registry.registerClient(ByteReader.decode(entry.payload(), ClientIdentity::read))
-                : registry.findGateway(entry.clientId());
+        ClientRecord client = run.kind().isRegistration()
+                ? registry.registerClient(ByteReader.decode(run.getEntry(0).payload(), ClientIdentity::read))
+                : registry.findGateway(run.clientId());
         if (client == null) {
-            throw new IllegalStateException("certified entry at position=" + entry.position()
-                    + " has the unknown clientId=" + entry.clientId());
+            throw new IllegalStateException(
+                    "certified entry at position=" + run.position() + " has the unknown clientId=" + run.clientId());
         }
-        appendEntry(client, entry);
+        appendEntries(client, run);
     }
 
     /** @param position the position after the last certified entry */
@@ -195,26 +197,56 @@ public final class Ledger {
         }
     }
 
+    /** Only a run's first payload needs the checks of order and gaps, because each later one follows a final number. */
     private EnvelopeOutcome executeInstructions(Envelope envelope, ClientRecord gateway, EntrySink sink) {
-        for (int index = 0; index < envelope.getPayloads().size(); index++) {
+        for (int index = 0; index < envelope.getPayloadCount(); ) {
             long sequence = envelope.getFirstSequence() + index;
-            long gap = sequence - gateway.getLowestOpenSequence();
-            if (gap >= committee.parameters().sequenceWindow()) {
+            long windowEnd =
+                    gateway.getLowestOpenSequence() + committee.parameters().sequenceWindow();
+            if (sequence >= windowEnd) {
                 return EnvelopeOutcome.BEYOND_WINDOW;
             }
-            if (!gateway.isFinal(sequence)) {
-                if (envelope.isOrdered() && gap != 0) {
-                    return EnvelopeOutcome.OUT_OF_ORDER;
-                }
-                if (!registry.hasRoomForGap(gateway) && gateway.wouldAddGap(sequence)) {
-                    return EnvelopeOutcome.BEYOND_WINDOW;
-                }
-                Entry entry = createEntry(envelope, index, gateway);
-                sink.addEntry(
-                        index, appendEntry(gateway, inboxes.isDeliverable(entry) ? entry : entry.toUndeliverable()));
+            if (gateway.isFinal(sequence)) {
+                index++;
+                continue;
             }
+            if (envelope.isOrdered() && sequence != gateway.getLowestOpenSequence()) {
+                return EnvelopeOutcome.OUT_OF_ORDER;
+            }
+            if (!registry.hasRoomForGap(gateway) && gateway.wouldAddGap(sequence)) {
+                return EnvelopeOutcome.BEYOND_WINDOW;
+            }
+            long endSequence =
+                    Math.min(envelope.getEndSequence(), Math.min(windowEnd, gateway.findNextFinalSequence(sequence)));
+            EntryRun run = createRun(envelope, index, (int) (endSequence - sequence), gateway);
+            sink.addEntries(index, appendEntries(gateway, run));
+            index += run.getEntryCount();
         }
         return EnvelopeOutcome.FINAL;
+    }
+
+    /** Up to maxCount entries from payloadIndex on. One that replaces its instruction is a run by itself. */
+    private EntryRun createRun(Envelope envelope, int payloadIndex, int maxCount, ClientRecord gateway) {
+        int memberIndex = gateway.getIdentity().memberIndex();
+        int endIndex = payloadIndex;
+        while (endIndex < payloadIndex + maxCount
+                && !envelope.isExpired(endIndex, blockTimestampMillis)
+                && (!envelope.hasRecipients()
+                        || inboxes.isDeliverable(envelope.getAttributes(endIndex), memberIndex))) {
+            endIndex++;
+        }
+        if (endIndex > payloadIndex) {
+            return new PayloadRun(
+                    nextPosition,
+                    memberIndex,
+                    gateway.getId(),
+                    gateway.getNextOrdinal(),
+                    envelope,
+                    payloadIndex,
+                    endIndex - payloadIndex);
+        }
+        Entry entry = createEntry(envelope, payloadIndex, gateway);
+        return entry.isExpiry() ? entry : entry.toUndeliverable();
     }
 
     private EnvelopeOutcome executeRegistration(Envelope envelope, EntrySink sink) {
@@ -231,13 +263,14 @@ public final class Ledger {
         } else if (!isRevocation) {
             return EnvelopeOutcome.FINAL;
         }
-        sink.addEntry(0, appendEntry(client, createEntry(envelope, 0, client)));
+        sink.addEntries(0, appendEntries(client, createEntry(envelope, 0, client)));
         return EnvelopeOutcome.FINAL;
     }
 
     private EnvelopeOutcome openSession(Envelope envelope, ClientRecord gateway, EntrySink sink) {
         SessionStart start = gateway.createSessionStart(envelope.decodeOpenedSessionId());
-        sink.addEntry(0, appendEntry(gateway, createEntry(envelope, 0, gateway).withSessionStart(start)));
+        sink.addEntries(
+                0, appendEntries(gateway, createEntry(envelope, 0, gateway).withSessionStart(start)));
         return EnvelopeOutcome.FINAL;
     }
 
@@ -255,7 +288,7 @@ public final class Ledger {
                 0,
                 blockTimestampMillis);
         appendKeyEntry(entry);
-        sink.addEntry(0, entry);
+        sink.addEntries(0, entry);
         return EnvelopeOutcome.FINAL;
     }
 
@@ -275,10 +308,10 @@ public final class Ledger {
         directory.addKey(ByteReader.decode(entry.payload(), KeyPublication::read), committee.epoch());
     }
 
-    private Entry appendEntry(ClientRecord client, Entry entry) {
-        nextPosition++;
-        registry.applyEntry(client, entry);
-        inboxes.applyEntry(entry);
-        return entry;
+    private <R extends EntryRun> R appendEntries(ClientRecord client, R run) {
+        nextPosition += run.getEntryCount();
+        registry.applyEntries(client, run);
+        inboxes.applyEntries(run);
+        return run;
     }
 }

@@ -2,6 +2,7 @@ package org.nauset.consensus.ledger;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** A set of sequence numbers as maximal runs, so its size depends only on the number of gaps. Not thread-safe. */
@@ -27,6 +28,11 @@ final class SequenceRuns {
     boolean containsSequence(long sequence) {
         Map.Entry<Long, Run> previous = runsByFirstSequence.floorEntry(sequence);
         return previous != null && sequence < previous.getValue().endSequence;
+    }
+
+    /** The lowest number of the set above sequence, which the set must lack, or Long.MAX_VALUE. */
+    long findNextSequence(long sequence) {
+        return Objects.requireNonNullElse(runsByFirstSequence.ceilingKey(sequence), Long.MAX_VALUE);
     }
 
     /** The range must not overlap the set. endSequence is exclusive. */

@@ -19,7 +19,7 @@ public record VerifiedUnit(Unit unit, List<Envelope> envelopes, int instructionC
                 unit,
                 envelopes,
                 envelopes.stream()
-                        .mapToInt(envelope -> envelope.getPayloads().size())
+                        .mapToInt(envelope -> envelope.getPayloadCount())
                         .sum());
     }
 

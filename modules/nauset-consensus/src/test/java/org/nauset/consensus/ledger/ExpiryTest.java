@@ -26,7 +26,7 @@ class ExpiryTest {
         assertThat(state.entries).extracting(Entry::ordinal).containsExactly(0L, 1L, 2L);
 
         TestLedgerState follower = new TestLedgerState();
-        state.entries.forEach(follower.ledger::applyEntry);
+        state.entries.forEach(follower.ledger::applyEntries);
         assertThat(follower.encodeSnapshot()).isEqualTo(state.encodeSnapshot());
     }
 

@@ -11,6 +11,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -53,9 +54,9 @@ final class GapLimitTest {
             assertThat(executeInstructions(ledger, 0, gatewayIndex, 1, 3)).containsOnly(EnvelopeOutcome.FINAL);
         }
         Ledger replayed = new Ledger(CLUSTER, MAX_GAPS_PER_MEMBER);
-        entries.forEach(replayed::applyEntry);
+        entries.forEach(replayed::applyEntries);
         Ledger restored = new Ledger(CLUSTER, MAX_GAPS_PER_MEMBER);
-        restored.applyEntry(entries.getFirst());
+        restored.applyEntries(entries.getFirst());
         ByteWriter writer = new ByteWriter();
         ledger.writeSnapshot(writer);
         restored.readSnapshot(new ByteReader(writer.toBytes()), WireFormat.NEWEST);
@@ -110,7 +111,8 @@ final class GapLimitTest {
                         gatewayId,
                         sequence,
                         List.of(Bytes.EMPTY)))
-                .map(envelope -> target.executeEnvelope(envelope, Verdict.VALID, (_, entry) -> entries.add(entry)))
+                .map(envelope -> target.executeEnvelope(
+                        envelope, Verdict.VALID, (_, run) -> entries.addAll(new EntryList(List.of(run)))))
                 .toList();
     }
 }

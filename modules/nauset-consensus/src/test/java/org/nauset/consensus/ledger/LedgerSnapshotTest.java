@@ -50,7 +50,7 @@ class LedgerSnapshotTest {
             assertThat(executing.entries).extracting(Entry::sequence).isEqualTo(expectedSequences);
             executing.executeRegistration(
                     step % 3 == 0 ? EntryKind.REVOCATION : EntryKind.ENROLMENT, samples.createIdentity());
-            executing.entries.forEach(replaying.ledger::applyEntry);
+            executing.entries.forEach(replaying.ledger::applyEntries);
             Bytes snapshot = executing.encodeSnapshot();
             restoring.readSnapshot(snapshot);
 

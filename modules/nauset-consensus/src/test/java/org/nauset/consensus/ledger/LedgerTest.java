@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SampleValues;
@@ -76,7 +77,9 @@ class LedgerTest {
         Bytes snapshot = state.encodeSnapshot();
 
         assertThat(state.ledger.executeEnvelope(
-                        envelope, Verdict.UNKNOWN_CLIENT, (_, entry) -> state.entries.add(entry)))
+                        envelope,
+                        Verdict.UNKNOWN_CLIENT,
+                        (_, run) -> state.entries.addAll(new EntryList(List.of(run)))))
                 .isNull();
         assertThat(state.executeEnvelope(Envelope.decode(SampleValues.flipBit(
                         envelope.getEncoded(), envelope.getEncoded().getLength() - 2))))
@@ -153,7 +156,7 @@ class LedgerTest {
     void certifiedEntryOutOfOrderStopsTheValidator() {
         state.executeInstructions(0, 2);
 
-        assertThatThrownBy(() -> new TestLedgerState().ledger.applyEntry(state.entries.get(1)))
+        assertThatThrownBy(() -> new TestLedgerState().ledger.applyEntries(state.entries.get(1)))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContaining("position=1");
     }

@@ -10,6 +10,7 @@ import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.crypto.SigningKey;
@@ -61,7 +62,9 @@ final class TestLedgerState {
 
     EnvelopeOutcome executeEnvelope(Envelope envelope) {
         return ledger.executeEnvelope(
-                envelope, ledger.getRegistry().verifyEnvelope(envelope), (_, entry) -> entries.add(entry));
+                envelope,
+                ledger.getRegistry().verifyEnvelope(envelope),
+                (_, run) -> entries.addAll(new EntryList(List.of(run))));
     }
 
     EnvelopeOutcome executeInstructions(long firstSequence, int count) {
@@ -107,7 +110,7 @@ final class TestLedgerState {
     /** This state, one that has applied its entries, and one that has read its snapshot. Only for epoch 0. */
     List<TestLedgerState> createReplicas() {
         TestLedgerState follower = new TestLedgerState();
-        entries.forEach(follower.ledger::applyEntry);
+        entries.forEach(follower.ledger::applyEntries);
         TestLedgerState restored = new TestLedgerState();
         restored.readSnapshot(encodeSnapshot());
         assertThat(List.of(follower.encodeSnapshot(), restored.encodeSnapshot()))
@@ -120,6 +123,10 @@ final class TestLedgerState {
     }
 
     Bytes encodeSnapshot() {
+        return encodeSnapshot(ledger);
+    }
+
+    static Bytes encodeSnapshot(Ledger ledger) {
         ByteWriter writer = new ByteWriter();
         ledger.writeSnapshot(writer);
         return writer.toBytes();

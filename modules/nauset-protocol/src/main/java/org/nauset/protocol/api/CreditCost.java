@@ -1,5 +1,6 @@
 package org.nauset.protocol.api;
 
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -16,9 +17,13 @@ public final class CreditCost {
 
     public static int computeCost(Envelope envelope) {
         int cost = 0;
-        for (Bytes payload : envelope.getPayloads()) {
-            cost += computeCost(payload);
+        for (int index = 0; index < envelope.getPayloadCount(); index++) {
+            cost += INSTRUCTION_OVERHEAD_BYTES + envelope.getPayloadBytes(index);
         }
         return cost;
+    }
+
+    public static int computeCost(EntryRun run) {
+        return run.getEntryCount() * INSTRUCTION_OVERHEAD_BYTES + run.getPayloadBytes();
     }
 }

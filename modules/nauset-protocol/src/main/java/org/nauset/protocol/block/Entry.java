@@ -16,16 +16,9 @@ import org.nauset.protocol.envelope.SessionStart;
  * One final entry with its payload; the other fields are those of {@link EntryLeaf}. It is an immutable value, and a class only so
  * that it can reuse the payload digest of its envelope.
  */
-public final class Entry {
+public final class Entry extends EntryRun {
     private static final int FIXED_BYTES = 1 + Short.BYTES + Digest.SIZE_BYTES + 2 * Long.BYTES + Integer.BYTES;
 
-    private final WireFormat format;
-    private final long position;
-    private final EntryKind kind;
-    private final int memberIndex;
-    private final Digest clientId;
-    private final long ordinal;
-    private final long sequence;
     private final Bytes payload;
     private final Attributes attributes;
     private final @Nullable Digest knownPayloadDigest;
@@ -66,14 +59,8 @@ public final class Entry {
             Bytes payload,
             Attributes attributes,
             @Nullable Digest knownPayloadDigest) {
+        super(format, position, kind, memberIndex, clientId, ordinal, sequence);
         EntryLeaf.checkFormat(format, attributes);
-        this.format = format;
-        this.position = position;
-        this.kind = kind;
-        this.memberIndex = memberIndex;
-        this.clientId = clientId;
-        this.ordinal = ordinal;
-        this.sequence = sequence;
         this.payload = payload;
         this.attributes = attributes;
         this.knownPayloadDigest = knownPayloadDigest;
@@ -91,8 +78,16 @@ public final class Entry {
             Envelope envelope,
             int payloadIndex,
             long timestampMillis) {
-        Attributes attributes = envelope.getAttributes(payloadIndex);
-        Entry entry = new Entry(
+        Entry entry = createCopy(position, memberIndex, clientId, ordinal, envelope, payloadIndex);
+        return envelope.isExpired(payloadIndex, timestampMillis)
+                ? entry.replaceInstruction(EntryKind.CANCELLATION, Envelope.EXPIRY_MARKER)
+                : entry;
+    }
+
+    /** Like {@link #create}, for a payload that has not expired. */
+    static Entry createCopy(
+            long position, int memberIndex, Digest clientId, long ordinal, Envelope envelope, int payloadIndex) {
+        return new Entry(
                 envelope.getFormat(),
                 position,
                 envelope.getKind(),
@@ -101,11 +96,8 @@ public final class Entry {
                 ordinal,
                 envelope.getFirstSequence() + payloadIndex,
                 envelope.getPayloads().get(payloadIndex),
-                attributes.withDeadlineMillis(Envelope.NO_DEADLINE),
+                envelope.getEntryAttributes(payloadIndex),
                 envelope.findCachedPayloadDigest(payloadIndex));
-        return timestampMillis > attributes.getDeadlineMillis()
-                ? entry.replaceInstruction(EntryKind.CANCELLATION, Envelope.EXPIRY_MARKER)
-                : entry;
     }
 
     /** The encoding omits the position, which follows from the block header. */
@@ -164,7 +156,43 @@ public final class Entry {
         return kind == EntryKind.CANCELLATION && payload.equals(Envelope.EXPIRY_MARKER);
     }
 
-    /** The size of the payload and of the attribute items, which {@link BlockHeader#payloadBytes} sums. */
+    @Override
+    public int getEntryCount() {
+        return 1;
+    }
+
+    @Override
+    public Entry getEntry(int index) {
+        Objects.checkIndex(index, 1);
+        return this;
+    }
+
+    @Override
+    public Attributes getAttributes(int index) {
+        return getEntry(index).attributes;
+    }
+
+    @Override
+    public boolean mayHaveRecipients() {
+        return true;
+    }
+
+    @Override
+    public boolean hasSessionRequestDigest() {
+        return attributes.hasSessionRequestDigest();
+    }
+
+    @Override
+    public byte[] getPayloadArray() {
+        return payload.getArray();
+    }
+
+    @Override
+    public int getPayloadBytes() {
+        return payload.getLength();
+    }
+
+    @Override
     public int getContentBytes() {
         return payload.getLength() + attributes.getEncoded().getLength() - 1;
     }
@@ -178,37 +206,9 @@ public final class Entry {
         return computeLeaf(attributes.createCopy());
     }
 
-    /** Writes the encoding of {@link #computeLeaf}. */
-    void writeLeaf(ByteWriter writer) {
+    @Override
+    void writeLeaf(int index, ByteWriter writer) {
         computeLeaf(attributes).write(writer);
-    }
-
-    public WireFormat format() {
-        return format;
-    }
-
-    public long position() {
-        return position;
-    }
-
-    public EntryKind kind() {
-        return kind;
-    }
-
-    public int memberIndex() {
-        return memberIndex;
-    }
-
-    public Digest clientId() {
-        return clientId;
-    }
-
-    public long ordinal() {
-        return ordinal;
-    }
-
-    public long sequence() {
-        return sequence;
     }
 
     public Bytes payload() {

@@ -81,14 +81,8 @@ public record EntryLeaf(
     }
 
     public void write(ByteWriter writer) {
-        format.writePrefix(writer)
-                .writeLong(position)
-                .writeUnsignedByte(kind.getCode())
-                .writeUnsignedShort(memberIndex)
-                .writeDigest(clientId)
-                .writeLong(ordinal)
-                .writeLong(sequence)
-                .writeDigest(payloadDigest);
+        writeIdentity(writer, format, position, kind, memberIndex, clientId, ordinal, sequence);
+        writer.writeDigest(payloadDigest);
         writeAttributes(writer, format, attributes);
     }
 
@@ -117,6 +111,30 @@ public record EntryLeaf(
     /** The size of the format's prefix and of the attributes. */
     static int computeExtensionBytes(WireFormat format, Attributes attributes) {
         return format == WireFormat.V1 ? 0 : 1 + attributes.getEncoded().getLength();
+    }
+
+    /** An encoded leaf's size without its attribute items. */
+    static int getOverheadBytes(WireFormat format) {
+        return FIXED_BYTES + computeExtensionBytes(format, Attributes.NONE);
+    }
+
+    /** Writes the fields that precede the payload digest. */
+    static void writeIdentity(
+            ByteWriter writer,
+            WireFormat format,
+            long position,
+            EntryKind kind,
+            int memberIndex,
+            Digest clientId,
+            long ordinal,
+            long sequence) {
+        format.writePrefix(writer)
+                .writeLong(position)
+                .writeUnsignedByte(kind.getCode())
+                .writeUnsignedShort(memberIndex)
+                .writeDigest(clientId)
+                .writeLong(ordinal)
+                .writeLong(sequence);
     }
 
     static Attributes readAttributes(ByteReader reader, WireFormat format, EntryKind kind) {

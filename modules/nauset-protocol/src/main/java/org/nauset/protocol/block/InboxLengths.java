@@ -88,16 +88,20 @@ public final class InboxLengths {
     public int[][] routeEntries(List<Entry> entries) {
         int[][] entryIndexes = new int[memberIndexes.length][0];
         int[] counts = new int[memberIndexes.length];
-        for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
-            for (int recipient : entries.get(entryIndex).attributes().getRecipients()) {
-                int headIndex = findHeadIndex(recipient);
-                if (headIndex < 0) {
-                    throw new MalformedException("recipient=" + recipient + " has no inbox in its block");
+        int firstIndex = 0;
+        for (EntryRun run : EntryList.listRuns(entries)) {
+            for (int index = 0; index < run.getEntryCount() && run.mayHaveRecipients(); index++) {
+                for (int recipient : run.getAttributes(index).getRecipients()) {
+                    int headIndex = findHeadIndex(recipient);
+                    if (headIndex < 0) {
+                        throw new MalformedException("recipient=" + recipient + " has no inbox in its block");
+                    }
+                    entryIndexes[headIndex] =
+                            Ints.ensureCapacity(entryIndexes[headIndex], counts[headIndex] + 1, counts[headIndex] + 15);
+                    entryIndexes[headIndex][counts[headIndex]++] = firstIndex + index;
                 }
-                entryIndexes[headIndex] =
-                        Ints.ensureCapacity(entryIndexes[headIndex], counts[headIndex] + 1, counts[headIndex] + 15);
-                entryIndexes[headIndex][counts[headIndex]++] = entryIndex;
             }
+            firstIndex += run.getEntryCount();
         }
         Arrays.setAll(entryIndexes, headIndex -> Arrays.copyOf(entryIndexes[headIndex], counts[headIndex]));
         return entryIndexes;

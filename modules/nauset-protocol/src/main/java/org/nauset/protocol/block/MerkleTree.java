@@ -1,5 +1,6 @@
 package org.nauset.protocol.block;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.nauset.protocol.encoding.ByteReader;
@@ -26,28 +27,32 @@ public final class MerkleTree {
     /** Hashes every payload whose digest its entry does not know. */
     public MerkleTree(List<Entry> entries) {
         leafCount = entries.size();
-        int[] offsets = new int[leafCount + 1];
-        offsets[0] = offsets.length * Integer.BYTES;
-        for (int index = 0; index < leafCount; index++) {
-            Entry entry = entries.get(index);
-            offsets[index + 1] = Math.addExact(
-                    offsets[index],
-                    EntryLeaf.FIXED_BYTES + EntryLeaf.computeExtensionBytes(entry.format(), entry.attributes()));
+        List<? extends EntryRun> runs = EntryList.listRuns(entries);
+        int tableBytes = Math.multiplyExact(leafCount + 1, Integer.BYTES);
+        int endOffset = tableBytes;
+        for (EntryRun run : runs) {
+            endOffset = Math.addExact(endOffset, run.getLeafBytes());
         }
         // Each of the fewer than Integer.SIZE levels may repeat one node.
         ByteWriter writer = new ByteWriter(
-                Math.addExact(offsets[leafCount], (leafCount + Math.min(leafCount, Integer.SIZE)) * Digest.SIZE_BYTES));
-        for (int offset : offsets) {
-            writer.writeInt(offset);
-        }
-        for (Entry entry : entries) {
-            entry.writeLeaf(writer);
-        }
-        Bytes leaves = writer.toBytes();
+                Math.addExact(endOffset, (leafCount + Math.min(leafCount, Integer.SIZE)) * Digest.SIZE_BYTES));
+        writer.writeZeros(tableBytes);
+        Bytes buffer = Bytes.wrap(writer.toBytes().getArray());
+        ByteBuffer table = buffer.toByteBuffer();
         ByteWriter leafDigests = new ByteWriter(leafCount * Digest.SIZE_BYTES);
-        for (int index = 0; index < leafCount; index++) {
-            Digest.computeInto(leafDigests, Domain.LEAF, leaves, offsets[index], offsets[index + 1] - offsets[index]);
+        for (EntryRun run : runs) {
+            for (int index = 0; index < run.getEntryCount(); index++) {
+                int offset = writer.getLength();
+                table.putInt(offset);
+                run.writeLeaf(index, writer);
+                Digest.computeInto(leafDigests, Domain.LEAF, buffer, offset, writer.getLength() - offset);
+            }
         }
+        if (writer.getLength() != endOffset) {
+            throw new IllegalStateException(
+                    "the leaves end at offset=" + writer.getLength() + "; expected " + endOffset);
+        }
+        table.putInt(endOffset);
         root = appendLevels(leafDigests.toBytes(), writer);
         content = writer.toBytes();
     }

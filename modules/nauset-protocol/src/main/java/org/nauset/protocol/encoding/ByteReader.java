@@ -133,6 +133,20 @@ public final class ByteReader {
         return readBoolean() ? valueReader.apply(this) : null;
     }
 
+    public void skipBytes(int byteCount) {
+        consumeBytes(byteCount);
+    }
+
+    /** The number of consumed bytes. */
+    public int getPosition() {
+        return position;
+    }
+
+    /** The bytes consumed since {@link #getPosition} returned startPosition, as a slice of the input. */
+    public Bytes getBytesSince(int startPosition) {
+        return input.slice(startPosition, position - startPosition);
+    }
+
     public int getRemainingBytes() {
         return input.getLength() - position;
     }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,19 @@ public final class ByteWriter {
 
     /** Writes bytes without a length. */
     public ByteWriter writeFixedBytes(Bytes bytes) {
-        int start = reserveBytes(bytes.getLength());
-        System.arraycopy(bytes.getArray(), bytes.getOffset(), array, start, bytes.getLength());
+        return writeRange(bytes, 0, bytes.getLength());
+    }
+
+    /** Like {@link #writeFixedBytes} for a slice, without allocating it. */
+    public ByteWriter writeRange(Bytes bytes, int offset, int byteCount) {
+        Objects.checkFromIndexSize(offset, byteCount, bytes.getLength());
+        int start = reserveBytes(byteCount);
+        System.arraycopy(bytes.getArray(), bytes.getOffset() + offset, array, start, byteCount);
+        return this;
+    }
+
+    public ByteWriter writeZeros(int byteCount) {
+        reserveBytes(byteCount);
         return this;
     }
 

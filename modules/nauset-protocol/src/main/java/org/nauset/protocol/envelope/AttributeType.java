@@ -27,6 +27,10 @@ enum AttributeType {
         return code;
     }
 
+    int getFlag() {
+        return 1 << code;
+    }
+
     boolean isPermittedInEnvelope(EntryKind kind) {
         return switch (this) {
             case REQUEST_DIGEST -> kind.usesGatewaySequence();

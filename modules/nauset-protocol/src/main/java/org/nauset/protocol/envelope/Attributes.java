@@ -29,6 +29,9 @@ public final class Attributes {
 
     public static final int ENCRYPTION_MODE = 1;
 
+    /** In the result of {@link #skipForEnvelope}: {@link #hasSessionRequestDigest} is true. No type has the code 0. */
+    static final int SESSION_FLAG = 1;
+
     private static final int ITEM_PREFIX_BYTES = 2;
 
     /** The size of an instruction's attributes if it has every item. No other kind's are larger. */
@@ -48,12 +51,26 @@ public final class Attributes {
 
     /** Reads the attributes of a payload in an envelope of kind. The result is a view of the reader's input. */
     public static Attributes readForEnvelope(ByteReader reader, EntryKind kind) {
-        return read(reader, kind, AttributeType::isPermittedInEnvelope);
+        int start = reader.getPosition();
+        skipForEnvelope(reader, kind);
+        return wrapChecked(reader.getBytesSince(start));
+    }
+
+    /** Like {@link #readForEnvelope}, but allocates nothing for a request digest, and returns the flags of the items. */
+    static int skipForEnvelope(ByteReader reader, EntryKind kind) {
+        return skipItems(reader, kind, AttributeType::isPermittedInEnvelope);
+    }
+
+    /** @param encoded has passed {@link #skipForEnvelope} */
+    static Attributes wrapChecked(Bytes encoded) {
+        return encoded.getLength() == 1 ? NONE : new Attributes(encoded);
     }
 
     /** Reads the attributes of an entry or leaf of kind. The result is a view of the reader's input. */
     public static Attributes readForEntry(ByteReader reader, EntryKind kind) {
-        Attributes attributes = read(reader, kind, AttributeType::isPermittedInEntry);
+        int start = reader.getPosition();
+        skipItems(reader, kind, AttributeType::isPermittedInEntry);
+        Attributes attributes = wrapChecked(reader.getBytesSince(start));
         if (kind == EntryKind.OPEN_SESSION && !attributes.hasItem(AttributeType.SESSION_START)) {
             throw new MalformedException(
                     "an entry of kind=" + kind + " lacks attribute=" + AttributeType.SESSION_START);
@@ -175,37 +192,46 @@ public final class Attributes {
         return "Attributes[" + encoded.toHex() + "]";
     }
 
-    private static Attributes read(
-            ByteReader reader, EntryKind kind, BiPredicate<AttributeType, EntryKind> isPermitted) {
-        if (reader.consumeByteIfEqual(0)) {
-            return NONE;
-        }
-        Attributes attributes = new Attributes(reader.readFixedBytes(1 + reader.peekUnsignedByte()));
-        ByteReader items = new ByteReader(attributes.encoded);
-        items.readUnsignedByte();
-        for (int previousCode = 0; items.getRemainingBytes() > 0; ) {
-            AttributeType type = AttributeType.decode(items.readUnsignedByte(), previousCode);
+    /** Returns the {@link AttributeType#getFlag} of each item, and {@link #SESSION_FLAG}. */
+    private static int skipItems(ByteReader reader, EntryKind kind, BiPredicate<AttributeType, EntryKind> isPermitted) {
+        int totalBytes = reader.readUnsignedByte();
+        int endPosition = reader.getPosition() + totalBytes;
+        int flags = 0;
+        for (int previousCode = 0; reader.getPosition() < endPosition; ) {
+            AttributeType type = AttributeType.decode(reader.readUnsignedByte(), previousCode);
             if (!isPermitted.test(type, kind)) {
                 throw new MalformedException("attribute=" + type + " is not permitted for kind=" + kind);
             }
             if (type == AttributeType.ENCRYPTION && previousCode != AttributeType.RECIPIENTS.getCode()) {
                 throw new MalformedException("attribute=" + type + " needs attribute=" + AttributeType.RECIPIENTS);
             }
-            checkValue(type, items.readFixedBytes(items.readUnsignedByte()));
+            int valueBytes = reader.readUnsignedByte();
+            MalformedException.checkRange("attributeBytes", valueBytes, 0, (long) endPosition - reader.getPosition());
+            if (type == AttributeType.REQUEST_DIGEST) {
+                checkRequestDigestSize(valueBytes);
+                reader.skipBytes(valueBytes);
+                flags |= valueBytes == SESSION_REQUEST_DIGEST_BYTES ? SESSION_FLAG : 0;
+            } else {
+                checkValue(type, reader.readFixedBytes(valueBytes));
+            }
+            flags |= type.getFlag();
             previousCode = type.getCode();
         }
-        return attributes;
+        return flags;
+    }
+
+    private static void checkRequestDigestSize(int sizeBytes) {
+        if (sizeBytes != PLAIN_REQUEST_DIGEST_BYTES && sizeBytes != SESSION_REQUEST_DIGEST_BYTES) {
+            throw new MalformedException("requestDigestBytes=" + sizeBytes + "; expected " + PLAIN_REQUEST_DIGEST_BYTES
+                    + " or " + SESSION_REQUEST_DIGEST_BYTES);
+        }
     }
 
     private static void checkValue(AttributeType type, Bytes value) {
         ByteReader reader = new ByteReader(value);
         switch (type) {
             case REQUEST_DIGEST -> {
-                if (value.getLength() != PLAIN_REQUEST_DIGEST_BYTES
-                        && value.getLength() != SESSION_REQUEST_DIGEST_BYTES) {
-                    throw new MalformedException("requestDigestBytes=" + value.getLength() + "; expected "
-                            + PLAIN_REQUEST_DIGEST_BYTES + " or " + SESSION_REQUEST_DIGEST_BYTES);
-                }
+                checkRequestDigestSize(value.getLength());
                 return;
             }
             case DEADLINE -> reader.readCounter("deadlineMillis");

@@ -1,10 +1,11 @@
 package org.nauset.protocol.envelope;
 
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
@@ -49,12 +50,12 @@ public final class Envelope {
 
     // Both are computed on first use. A race only repeats the work, because the values are immutable.
     private @Nullable Digest lastLink;
-    private @Nullable List<Digest> payloadDigests;
+    private volatile @Nullable Bytes payloadDigests;
 
     private Envelope(Bytes encoded, ByteReader reader) {
         this.encoded = encoded;
-        content = EnvelopeContent.read(reader);
-        reader.readFixedBytes(SIGNATURE_BYTES);
+        content = new EnvelopeContent(encoded, reader);
+        reader.skipBytes(SIGNATURE_BYTES);
     }
 
     /** @throws MalformedException unless tag is a valid payload of a cancellation */
@@ -177,12 +178,14 @@ public final class Envelope {
         List<Bytes> payloads = new ArrayList<>(parts.size());
         List<Attributes> attributes = new ArrayList<>(parts.size());
         for (Envelope part : parts) {
-            payloads.addAll(part.content.payloads());
-            attributes.addAll(part.content.attributes());
+            for (int index = 0; index < part.getPayloadCount(); index++) {
+                payloads.add(part.content.getPayload(index));
+                attributes.add(part.getAttributes(index));
+            }
         }
         return encodeEnvelope(
                 first.getHeader(),
-                first.content.previousLink(),
+                first.content.getPreviousLink(),
                 first.getFirstSequence(),
                 payloads,
                 attributes,
@@ -194,7 +197,7 @@ public final class Envelope {
                 && getFirstSequence() == previous.getEndSequence()
                 && getHeader().equals(previous.getHeader())
                 && (getFormat() != WireFormat.V1 || hasDeadlines() == previous.hasDeadlines())
-                && content.previousLink().equals(previous.getLastLink());
+                && content.getPreviousLink().equals(previous.getLastLink());
     }
 
     public boolean verifySignature(SigningContext context, VerifyingKey key) {
@@ -217,8 +220,8 @@ public final class Envelope {
             throw new MalformedException("protocolVersion=" + protocolVersion + " has no tags in cancellations");
         }
         MalformedException.checkRange("envelopeBytes", encoded.getLength(), 0, parameters.maxEnvelopeBytes());
-        for (Bytes payload : getPayloads()) {
-            MalformedException.checkRange("payloadBytes", payload.getLength(), 0, parameters.maxPayloadBytes());
+        for (int index = 0; index < getPayloadCount(); index++) {
+            MalformedException.checkRange("payloadBytes", getPayloadBytes(index), 0, parameters.maxPayloadBytes());
         }
     }
 
@@ -264,7 +267,7 @@ public final class Envelope {
     }
 
     public EnvelopeHeader getHeader() {
-        return content.header();
+        return content.header;
     }
 
     public WireFormat getFormat() {
@@ -288,46 +291,83 @@ public final class Envelope {
     }
 
     public long getFirstSequence() {
-        return content.firstSequence();
+        return content.firstSequence;
     }
 
     /** The sequence number after the last payload's. */
     public long getEndSequence() {
-        return getFirstSequence() + getPayloads().size();
+        return getFirstSequence() + getPayloadCount();
     }
 
-    /** Slices of {@link #getEncoded}. */
+    /** A view that creates a slice of {@link #getEncoded} on each access. */
     public List<Bytes> getPayloads() {
-        return content.payloads();
+        return new PayloadList(content);
+    }
+
+    public int getPayloadCount() {
+        return content.getPayloadCount();
+    }
+
+    public int getPayloadBytes(int payloadIndex) {
+        return content.getPayloadBytes(payloadIndex);
     }
 
     public Attributes getAttributes(int payloadIndex) {
-        return content.attributes().get(payloadIndex);
+        return content.getAttributes(payloadIndex);
+    }
+
+    /** The attributes that the payload's entry has, which exclude the deadline. */
+    public Attributes getEntryAttributes(int payloadIndex) {
+        Attributes attributes = getAttributes(payloadIndex);
+        return hasDeadlines() ? attributes.withDeadlineMillis(NO_DEADLINE) : attributes;
+    }
+
+    /** The encoded size of {@link #getEntryAttributes}. It reads the encoding only if that has deadlines or is of the first format. */
+    public int getEntryAttributeBytes(int payloadIndex) {
+        return hasDeadlines() || getFormat() == WireFormat.V1
+                ? getEntryAttributes(payloadIndex).getEncoded().getLength()
+                : content.getAttributeBytes(payloadIndex);
     }
 
     /** The first call hashes every payload. */
     public Digest getPayloadDigest(int payloadIndex) {
-        List<Digest> digests = payloadDigests;
-        if (digests == null) {
-            Digest[] computed = new Digest[getPayloads().size()];
-            Arrays.setAll(
-                    computed,
-                    index -> Digest.compute(Domain.PAYLOAD, getPayloads().get(index)));
-            digests = List.of(computed);
-            payloadDigests = digests;
-        }
-        return digests.get(payloadIndex);
+        return Digest.decode(getPayloadDigests().slice(payloadIndex * Digest.SIZE_BYTES, Digest.SIZE_BYTES));
+    }
+
+    /** Writes {@link #getPayloadDigest}. */
+    public void writePayloadDigest(int payloadIndex, ByteWriter writer) {
+        writer.writeRange(getPayloadDigests(), payloadIndex * Digest.SIZE_BYTES, Digest.SIZE_BYTES);
     }
 
     /** Like {@link #getPayloadDigest}, but returns null instead of hashing. */
     public @Nullable Digest findCachedPayloadDigest(int payloadIndex) {
-        List<Digest> digests = payloadDigests;
-        return digests == null ? null : digests.get(payloadIndex);
+        return payloadDigests == null ? null : getPayloadDigest(payloadIndex);
+    }
+
+    /** Writes the encoding with each payload's bytes replaced by their digest. */
+    public void writeWithPayloadDigests(ByteWriter writer) {
+        int offset = 0;
+        for (int index = 0; index < getPayloadCount(); index++) {
+            writer.writeRange(encoded, offset, content.getPayloadOffset(index) - offset);
+            writePayloadDigest(index, writer);
+            offset = content.getPayloadOffset(index) + getPayloadBytes(index);
+        }
+        writer.writeRange(encoded, offset, encoded.getLength() - offset);
     }
 
     /** True if any payload has a deadline. */
     public boolean hasDeadlines() {
-        return content.hasDeadlines();
+        return content.hasAttribute(AttributeType.DEADLINE);
+    }
+
+    /** True if any payload has a recipient. */
+    public boolean hasRecipients() {
+        return content.hasAttribute(AttributeType.RECIPIENTS);
+    }
+
+    /** True if the payload becomes an expiry in a block with timestampMillis. */
+    public boolean isExpired(int payloadIndex, long timestampMillis) {
+        return hasDeadlines() && timestampMillis > getDeadlineMillis(payloadIndex);
     }
 
     /** Returns {@link #NO_DEADLINE} if there is none. */
@@ -337,6 +377,15 @@ public final class Envelope {
 
     private Bytes getSignature() {
         return encoded.slice(encoded.getLength() - SIGNATURE_BYTES, SIGNATURE_BYTES);
+    }
+
+    private Bytes getPayloadDigests() {
+        Bytes digests = payloadDigests;
+        if (digests == null) {
+            digests = content.computePayloadDigests();
+            payloadDigests = digests;
+        }
+        return digests;
     }
 
     private Digest getLastLink() {
@@ -373,7 +422,24 @@ public final class Envelope {
             Bytes signature) {
         List<Attributes> allAttributes =
                 attributes.isEmpty() ? Collections.nCopies(payloads.size(), Attributes.NONE) : attributes;
-        return decode(new EnvelopeContent(header, previousLink, firstSequence, payloads, allAttributes)
-                .encodeWithSignature(signature));
+        return decode(EnvelopeContent.encode(header, previousLink, firstSequence, payloads, allAttributes, signature));
+    }
+
+    private static final class PayloadList extends AbstractList<Bytes> implements RandomAccess {
+        private final EnvelopeContent content;
+
+        PayloadList(EnvelopeContent content) {
+            this.content = content;
+        }
+
+        @Override
+        public Bytes get(int index) {
+            return content.getPayload(index);
+        }
+
+        @Override
+        public int size() {
+            return content.getPayloadCount();
+        }
     }
 }

@@ -1,7 +1,6 @@
 package org.nauset.protocol.envelope;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.nauset.protocol.encoding.ByteReader;
@@ -15,21 +14,29 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
- * An envelope without its signature: the encoding and the hash chain of both formats (docs/wire-format.md).
- *
- * @param attributes one per payload. In {@link WireFormat#V1}, either all hold only a deadline or all are empty.
+ * An envelope without its signature: the encoding and the hash chain of both formats (docs/wire-format.md). It holds no object per
+ * payload, only offsets into the encoding.
  */
-record EnvelopeContent(
-        EnvelopeHeader header,
-        Digest previousLink,
-        long firstSequence,
-        List<Bytes> payloads,
-        List<Attributes> attributes) {
+final class EnvelopeContent {
     private static final int ORDERED_FLAG = 1;
     private static final int V1_DEADLINE_FLAG = 2;
 
-    /** @throws MalformedException if the content breaks a rule that depends only on its own bytes */
-    static EnvelopeContent read(ByteReader reader) {
+    final Bytes encoded;
+    final EnvelopeHeader header;
+    final long firstSequence;
+
+    /** For each payload, the offset of its attributes and that of its bytes; then the end of the last payload. */
+    private final int[] offsets;
+
+    /** The union of all results of {@link Attributes#skipForEnvelope}. */
+    private final int attributeFlags;
+
+    /**
+     * @param reader at the start of encoded; it is left at the signature
+     * @throws MalformedException if the content breaks a rule that depends only on its own bytes
+     */
+    EnvelopeContent(Bytes encoded, ByteReader reader) {
+        this.encoded = encoded;
         WireFormat format = WireFormat.readPrefix(reader);
         EntryKind kind = EntryKind.read(reader, format);
         boolean permitsDeadlineFlag = format == WireFormat.V1 && kind == EntryKind.INSTRUCTION;
@@ -38,39 +45,54 @@ record EnvelopeContent(
                 reader.readUnsignedByte(),
                 0,
                 permitsDeadlineFlag ? ORDERED_FLAG | V1_DEADLINE_FLAG : ORDERED_FLAG);
-        EnvelopeHeader header = new EnvelopeHeader(
+        header = new EnvelopeHeader(
                 format,
                 kind,
                 (flags & ORDERED_FLAG) != 0,
                 reader.readDigest(),
                 format == WireFormat.V1 ? SessionId.NONE : SessionId.read(reader));
-        Digest previousLink = reader.readDigest();
-        long firstSequence = reader.readCounter("firstSequence");
+        reader.skipBytes(Digest.SIZE_BYTES);
+        firstSequence = reader.readCounter("firstSequence");
         int payloadCount = (int) MalformedException.checkRange(
                 "payloadCount",
                 reader.readInt(),
                 1,
                 kind.usesGatewaySequence() ? ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS : 1);
-        List<Bytes> payloads = new ArrayList<>(payloadCount);
-        List<Attributes> attributes = new ArrayList<>(payloadCount);
-        while (payloads.size() < payloadCount) {
-            attributes.add(
-                    format == WireFormat.V1
-                            ? readV1Attributes(reader, flags)
-                            : Attributes.readForEnvelope(reader, kind));
-            payloads.add(reader.readBytes());
+        offsets = new int[2 * payloadCount + 1];
+        int allFlags = 0;
+        for (int index = 0; index < payloadCount; index++) {
+            offsets[2 * index] = reader.getPosition();
+            int itemFlags = format == WireFormat.V1
+                    ? skipV1Attributes(reader, flags)
+                    : Attributes.skipForEnvelope(reader, kind);
+            if (kind.usesGatewaySequence()) {
+                checkRequestDigest(itemFlags);
+            }
+            allFlags |= itemFlags;
+            int payloadBytes = reader.readInt();
+            offsets[2 * index + 1] = reader.getPosition();
+            reader.skipBytes(payloadBytes);
         }
-        EnvelopeContent content = new EnvelopeContent(
-                header, previousLink, firstSequence, Collections.unmodifiableList(payloads), attributes);
-        content.checkPayloads();
-        return content;
+        offsets[2 * payloadCount] = reader.getPosition();
+        attributeFlags = allFlags;
+        checkPayloads();
     }
 
-    /** The result can be malformed, so it must be read before it is used. */
-    Bytes encodeWithSignature(Bytes signature) {
+    /**
+     * The result can be malformed, so it must be read before it is used.
+     *
+     * @param attributes one per payload. In {@link WireFormat#V1}, either all hold only a deadline or all are empty.
+     */
+    static Bytes encode(
+            EnvelopeHeader header,
+            Digest previousLink,
+            long firstSequence,
+            List<Bytes> payloads,
+            List<Attributes> attributes,
+            Bytes signature) {
         MalformedException.checkRange("attributeCount", attributes.size(), payloads.size(), payloads.size());
         boolean isV1 = header.format() == WireFormat.V1;
-        boolean hasV1Deadlines = isV1 && hasDeadlines();
+        boolean hasV1Deadlines = isV1 && attributes.stream().anyMatch(Attributes::hasDeadline);
         List<Bytes> prefixes = new ArrayList<>(payloads.size());
         int sizeBytes = Envelope.getOverheadBytes(header.format());
         for (int index = 0; index < payloads.size(); index++) {
@@ -97,19 +119,58 @@ record EnvelopeContent(
         return writer.writeFixedBytes(signature).toBytes();
     }
 
-    boolean hasDeadlines() {
-        for (Attributes item : attributes) {
-            if (item.hasDeadline()) {
-                return true;
-            }
+    int getPayloadCount() {
+        return offsets.length / 2;
+    }
+
+    int getPayloadOffset(int index) {
+        return offsets[2 * index + 1];
+    }
+
+    int getPayloadBytes(int index) {
+        return offsets[2 * index + 2] - offsets[2 * index + 1];
+    }
+
+    Bytes getPayload(int index) {
+        return encoded.slice(getPayloadOffset(index), getPayloadBytes(index));
+    }
+
+    /** The size of the encoded attributes, or in {@link WireFormat#V1} of the deadline. */
+    int getAttributeBytes(int index) {
+        return offsets[2 * index + 1] - Integer.BYTES - offsets[2 * index];
+    }
+
+    Attributes getAttributes(int index) {
+        Bytes item = encoded.slice(offsets[2 * index], getAttributeBytes(index));
+        if (header.format() != WireFormat.V1) {
+            return Attributes.wrapChecked(item);
         }
-        return false;
+        return item.isEmpty() ? Attributes.NONE : Attributes.NONE.withDeadlineMillis(new ByteReader(item).readLong());
+    }
+
+    /** True if any payload has the attribute. */
+    boolean hasAttribute(AttributeType type) {
+        return (attributeFlags & type.getFlag()) != 0;
+    }
+
+    Digest getPreviousLink() {
+        return Digest.decode(
+                encoded.slice(offsets[0] - Integer.BYTES - Long.BYTES - Digest.SIZE_BYTES, Digest.SIZE_BYTES));
+    }
+
+    /** The concatenated digests of the payloads. */
+    Bytes computePayloadDigests() {
+        ByteWriter writer = new ByteWriter(getPayloadCount() * Digest.SIZE_BYTES);
+        for (int index = 0; index < getPayloadCount(); index++) {
+            Digest.computeInto(writer, Domain.PAYLOAD, encoded, getPayloadOffset(index), getPayloadBytes(index));
+        }
+        return writer.toBytes();
     }
 
     /** Each link binds everything that decides its payload's effect, so no merge or split can change that. */
     Digest computeLastLink(IntFunction<Digest> payloadDigests) {
-        Digest link = previousLink;
-        for (int index = 0; index < payloads.size(); index++) {
+        Digest link = getPreviousLink();
+        for (int index = 0; index < getPayloadCount(); index++) {
             link = header.format() == WireFormat.V1
                     ? computeV1Link(link, index)
                     : computeV4Link(link, index, payloadDigests.apply(index));
@@ -118,19 +179,19 @@ record EnvelopeContent(
     }
 
     private Digest computeV1Link(Digest link, int index) {
-        Attributes item = attributes.get(index);
+        Attributes item = getAttributes(index);
         // Under one tag, a deadline could be moved into its payload without invalidating the signature.
         ByteWriter prefix = startLink(item.hasDeadline() ? Domain.DEADLINE_LINK : Domain.ENVELOPE_LINK, link)
                 .writeLong(firstSequence + index)
                 .writeFixedBytes(encodeV1Attributes(item, item.hasDeadline()));
-        return Digest.computeSha256(prefix.toBytes(), payloads.get(index));
+        return Digest.computeSha256(prefix.toBytes(), getPayload(index));
     }
 
     private Digest computeV4Link(Digest link, int index, Digest payloadDigest) {
         ByteWriter prefix = startLink(Domain.V4_LINK, link);
         header.sessionId().write(prefix);
         prefix.writeLong(firstSequence + index).writeDigest(payloadDigest);
-        return Digest.computeSha256(prefix.toBytes(), attributes.get(index).getEncoded());
+        return Digest.computeSha256(prefix.toBytes(), getAttributes(index).getEncoded());
     }
 
     private ByteWriter startLink(Domain domain, Digest link) {
@@ -144,23 +205,24 @@ record EnvelopeContent(
 
     private void checkPayloads() {
         switch (header.kind()) {
-            case INSTRUCTION, UNDELIVERABLE -> checkRequestDigests();
+            case INSTRUCTION, UNDELIVERABLE -> {}
             case CANCELLATION -> {
-                payloads.forEach(Envelope::checkTag);
-                checkRequestDigests();
+                for (int index = 0; index < getPayloadCount(); index++) {
+                    Envelope.checkTag(getPayload(index));
+                }
             }
             case ENROLMENT, REVOCATION -> {
                 MalformedException.checkRange("firstSequence", firstSequence, 0, 0);
                 checkClientId(
-                        ByteReader.decode(payloads.get(0), ClientIdentity::read).computeId());
+                        ByteReader.decode(getPayload(0), ClientIdentity::read).computeId());
             }
             case OPEN_SESSION -> {
                 MalformedException.checkRange("firstSequence", firstSequence, 0, 0);
-                MalformedException.checkRange("nonceBytes", payloads.get(0).getLength(), Long.BYTES, Long.BYTES);
+                MalformedException.checkRange("nonceBytes", getPayload(0).getLength(), Long.BYTES, Long.BYTES);
             }
             case ENCRYPTION_KEY ->
                 checkClientId(KeyPublication.computeClientId(
-                        ByteReader.decode(payloads.get(0), KeyPublication::read).memberIndex()));
+                        ByteReader.decode(getPayload(0), KeyPublication::read).memberIndex()));
         }
     }
 
@@ -172,21 +234,20 @@ record EnvelopeContent(
     }
 
     /** This rule lets a validator that has only the entries derive which of them belong to a session. */
-    private void checkRequestDigests() {
-        for (Attributes item : attributes) {
-            if (item.hasSessionRequestDigest() == header.sessionId().isNone()) {
-                throw new MalformedException(
-                        "requestDigestBytes=" + item.getRequestDigest().getLength()
-                                + " with sessionNumber=" + header.sessionId().number() + "; expected "
-                                + Attributes.SESSION_REQUEST_DIGEST_BYTES + " if and only if there is a session");
-            }
+    private void checkRequestDigest(int itemFlags) {
+        if (((itemFlags & Attributes.SESSION_FLAG) != 0) == header.sessionId().isNone()) {
+            throw new MalformedException(
+                    "sessionNumber=" + header.sessionId().number() + "; expected requestDigestBytes="
+                            + Attributes.SESSION_REQUEST_DIGEST_BYTES + " if and only if there is a session");
         }
     }
 
-    private static Attributes readV1Attributes(ByteReader reader, long flags) {
-        return (flags & V1_DEADLINE_FLAG) == 0
-                ? Attributes.NONE
-                : Attributes.NONE.withDeadlineMillis(reader.readCounter("deadlineMillis"));
+    private static int skipV1Attributes(ByteReader reader, long flags) {
+        if ((flags & V1_DEADLINE_FLAG) == 0) {
+            return 0;
+        }
+        reader.readCounter("deadlineMillis");
+        return AttributeType.DEADLINE.getFlag();
     }
 
     private static Bytes encodeV1Attributes(Attributes item, boolean expectsDeadline) {

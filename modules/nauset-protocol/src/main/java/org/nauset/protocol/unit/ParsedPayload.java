@@ -59,7 +59,7 @@ public final class ParsedPayload {
             Envelope envelope = frame.envelope();
             if (envelope != null && isWithinLimits(envelope, parameters, protocolVersion)) {
                 parsed.envelopes.add(envelope);
-                instructionCount += envelope.getPayloads().size();
+                instructionCount += envelope.getPayloadCount();
             }
         }
         MalformedException.checkRange("unitInstructions", instructionCount, 0, parameters.maxUnitInstructions());
@@ -83,8 +83,8 @@ public final class ParsedPayload {
         for (Frame frame : frames) {
             Envelope envelope = frame.envelope();
             sizeBytes += 1 + Integer.BYTES + frame.encoded().getLength();
-            for (Bytes content : envelope == null ? List.<Bytes>of() : envelope.getPayloads()) {
-                sizeBytes += Digest.SIZE_BYTES - content.getLength();
+            for (int index = 0; envelope != null && index < envelope.getPayloadCount(); index++) {
+                sizeBytes += Digest.SIZE_BYTES - envelope.getPayloadBytes(index);
             }
         }
         ByteWriter writer = new ByteWriter(sizeBytes).writeFixedBytes(payload.slice(0, firstFrameOffset));
@@ -94,7 +94,7 @@ public final class ParsedPayload {
             if (envelope == null) {
                 writer.writeBytes(frame.encoded());
             } else {
-                writeWithPayloadDigests(envelope, writer);
+                envelope.writeWithPayloadDigests(writer);
             }
         }
         return Digest.compute(Domain.V4_UNIT_PAYLOAD, writer.toBytes());
@@ -107,19 +107,6 @@ public final class ParsedPayload {
         } catch (MalformedException exception) {
             return Digest.compute(Domain.UNIT_PAYLOAD, payload);
         }
-    }
-
-    private static void writeWithPayloadDigests(Envelope envelope, ByteWriter writer) {
-        Bytes encoded = envelope.getEncoded();
-        int offset = 0;
-        for (int index = 0; index < envelope.getPayloads().size(); index++) {
-            Bytes content = envelope.getPayloads().get(index);
-            int contentOffset = content.getOffset() - encoded.getOffset();
-            writer.writeFixedBytes(encoded.slice(offset, contentOffset - offset))
-                    .writeDigest(envelope.getPayloadDigest(index));
-            offset = contentOffset + content.getLength();
-        }
-        writer.writeFixedBytes(encoded.slice(offset, encoded.getLength() - offset));
     }
 
     private static @Nullable Envelope decodeOrSkip(Bytes frame, WireFormat format) {

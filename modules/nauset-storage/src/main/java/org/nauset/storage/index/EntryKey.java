@@ -1,6 +1,7 @@
 package org.nauset.storage.index;
 
-import org.nauset.protocol.block.Entry;
+import org.nauset.consensus.port.BlockArchive;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
@@ -22,12 +23,18 @@ public record EntryKey(Digest clientId, boolean isOrdinal, long value) {
                 new ByteWriter(Short.BYTES).writeUnsignedShort(memberIndex).toBytes());
     }
 
-    static long getIndexedSequence(Entry entry) {
-        return entry.kind().usesGatewaySequence() ? entry.sequence() : NO_SEQUENCE;
+    static long getIndexedSequence(EntryRun run, int index) {
+        return run.kind().usesGatewaySequence() ? run.sequence() + index : NO_SEQUENCE;
     }
 
-    public boolean matchesEntry(Entry entry) {
-        return matchesNumbers(entry.ordinal(), getIndexedSequence(entry)) && clientId.equals(entry.clientId());
+    /** The position of the entry of run that this key names, or NOT_FOUND. */
+    public long findPosition(EntryRun run) {
+        long index = value - (isOrdinal ? run.ordinal() : run.sequence());
+        boolean isMatch = index >= 0
+                && index < run.getEntryCount()
+                && (isOrdinal || run.kind().usesGatewaySequence())
+                && clientId.equals(run.clientId());
+        return isMatch ? run.position() + index : BlockArchive.NOT_FOUND;
     }
 
     boolean matchesNumbers(long ordinal, long sequence) {

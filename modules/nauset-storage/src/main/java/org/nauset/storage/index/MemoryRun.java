@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.block.BlockInboxes;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.InboxHead;
 import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.block.MerkleTree;
@@ -38,9 +39,15 @@ public final class MemoryRun {
     private synchronized void addBlock(BlockContent block, Supplier<BlockInboxes> inboxes) {
         InboxLengths lengths = block.inboxLengths();
         int[][] entryIndexes = lengths.routeEntries(block.entries());
-        for (Entry entry : block.entries()) {
-            addPosting(entry.clientId(), entry.position(), entry.ordinal(), EntryKey.getIndexedSequence(entry));
+        for (EntryRun run : EntryList.listRuns(block.entries())) {
+            List<PostingChunk> chunks = getClientChunks(run.clientId());
+            for (int index = 0; index < run.getEntryCount(); index++) {
+                getOpenChunk(chunks, run.clientId())
+                        .addPosting(
+                                run.position() + index, run.ordinal() + index, EntryKey.getIndexedSequence(run, index));
+            }
         }
+        long firstPosition = block.checkpoint().header().firstPosition();
         if (InboxLocators.needsLocators(entryIndexes, block.entries().size())) {
             headsByHeight.put(block.getHeight(), inboxes.get().getHeads());
         }
@@ -48,7 +55,8 @@ public final class MemoryRun {
             long ordinal = lengths.getEndOrdinal(headIndex) - entryIndexes[headIndex].length;
             Digest inboxId = EntryKey.computeInboxId(lengths.getMemberIndex(headIndex));
             for (int entryIndex : entryIndexes[headIndex]) {
-                addPosting(inboxId, block.entries().get(entryIndex).position(), ordinal++, EntryKey.NO_SEQUENCE);
+                getOpenChunk(getClientChunks(inboxId), inboxId)
+                        .addPosting(firstPosition + entryIndex, ordinal++, EntryKey.NO_SEQUENCE);
             }
         }
     }
@@ -95,11 +103,14 @@ public final class MemoryRun {
         return Map.copyOf(headsByHeight);
     }
 
-    private void addPosting(Digest clientId, long position, long ordinal, long sequence) {
-        List<PostingChunk> chunks = chunksByClient.computeIfAbsent(clientId, _ -> new ArrayList<>(1));
+    private List<PostingChunk> getClientChunks(Digest clientId) {
+        return chunksByClient.computeIfAbsent(clientId, _ -> new ArrayList<>(1));
+    }
+
+    private static PostingChunk getOpenChunk(List<PostingChunk> chunks, Digest clientId) {
         if (chunks.isEmpty() || chunks.getLast().isFull()) {
             chunks.add(new PostingChunk(clientId));
         }
-        chunks.getLast().addPosting(position, ordinal, sequence);
+        return chunks.getLast();
     }
 }

@@ -16,6 +16,8 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.InboxLengths;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
@@ -92,7 +94,7 @@ public final class BlockRecords {
             if (type == RecordType.EPOCH_BLOCK) {
                 rules.write(writer);
             }
-            block.entries().forEach(entry -> writeBuiltEntry(writer, entry));
+            EntryList.listRuns(block.entries()).forEach(run -> writeBuiltEntries(writer, run));
         });
     }
 
@@ -256,15 +258,17 @@ public final class BlockRecords {
                 entry.sequence());
     }
 
-    private static void writeBuiltEntry(ByteWriter writer, Entry entry) {
-        Varints.writeVarint(writer, entry.memberIndex());
-        // Both numbers count the client's entries, so their difference is small.
-        Varints.writeVarint(writer, entry.ordinal() - entry.sequence());
-        if (entry.format() != WireFormat.V1) {
-            writer.writeUnsignedByte(entry.kind().getCode());
+    private static void writeBuiltEntries(ByteWriter writer, EntryRun run) {
+        for (int index = 0; index < run.getEntryCount(); index++) {
+            Varints.writeVarint(writer, run.memberIndex());
+            // Both numbers count the client's entries, so their difference is small.
+            Varints.writeVarint(writer, run.ordinal() - run.sequence());
+            if (run.format() != WireFormat.V1) {
+                writer.writeUnsignedByte(run.kind().getCode());
+            }
         }
-        if (entry.kind() == EntryKind.OPEN_SESSION) {
-            Objects.requireNonNull(entry.attributes().getSessionStart()).write(writer);
+        if (run.kind() == EntryKind.OPEN_SESSION) {
+            Objects.requireNonNull(run.getAttributes(0).getSessionStart()).write(writer);
         }
     }
 

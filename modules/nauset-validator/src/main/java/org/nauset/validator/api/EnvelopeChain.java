@@ -26,14 +26,14 @@ final class EnvelopeChain {
     boolean canExtend(Envelope envelope) {
         return !envelopes.isEmpty()
                 && sizeBytes + envelope.getEncoded().getLength() <= maxSizeBytes
-                && payloadCount + envelope.getPayloads().size() <= ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS
+                && payloadCount + envelope.getPayloadCount() <= ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS
                 && envelope.isContinuationOf(envelopes.getLast());
     }
 
     void addEnvelope(Envelope envelope) {
         envelopes.add(envelope);
         sizeBytes += envelope.getEncoded().getLength();
-        payloadCount += envelope.getPayloads().size();
+        payloadCount += envelope.getPayloadCount();
     }
 
     /** Leaves the chain empty. */

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
-import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.EntryLeaf;
+import org.nauset.protocol.block.EntryList;
+import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.MerkleTree;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Digest;
@@ -37,19 +38,22 @@ final class ReceiptBlock {
         height = block.getHeight();
         checkpoint = ApiMessages.toByteString(block.checkpoint().encode());
         this.tree = tree;
-        List<Entry> entries = block.entries();
-        nextIndexes = new int[entries.size()];
-        firstIndexes = new int[entries.size() * 3 / 2 + 1];
+        List<? extends EntryRun> runs = EntryList.listRuns(block.entries());
+        nextIndexes = new int[block.entries().size()];
+        firstIndexes = new int[runs.size() * 3 / 2 + 1];
         Arrays.fill(firstIndexes, NO_INDEX);
         int slot = 0;
-        for (int index = entries.size() - 1; index >= 0; index--) {
-            Digest clientId = entries.get(index).clientId();
-            if (index == entries.size() - 1
-                    || !clientId.equals(entries.get(index + 1).clientId())) {
-                slot = findSlot(clientId);
+        int index = nextIndexes.length;
+        Digest slotClientId = null;
+        for (EntryRun run : runs.reversed()) {
+            if (!run.clientId().equals(slotClientId)) {
+                slotClientId = run.clientId();
+                slot = findSlot(slotClientId);
             }
-            nextIndexes[index] = firstIndexes[slot];
-            firstIndexes[slot] = index;
+            for (int count = run.getEntryCount(); count > 0; count--) {
+                nextIndexes[--index] = firstIndexes[slot];
+                firstIndexes[slot] = index;
+            }
         }
     }
 

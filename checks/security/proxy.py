@@ -31,7 +31,7 @@ def append_setting(config_file: Path, key: str, value: str) -> None:
 
 
 def run_command(*arguments: object, input_text: str = "") -> subprocess.CompletedProcess[str]:
-    command = [NAUSET, *map(str, arguments)]
+    command = list(map(str, [NAUSET, *arguments]))
     return subprocess.run(command, input=input_text, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
 
 

@@ -20,6 +20,7 @@
     <module>modules/nauset-metrics</module>
     <module>modules/nauset-validator</module>
     <module>modules/nauset-http</module>
+    <module>modules/nauset-observer</module>
     <module>modules/nauset-admin</module>
     <module>modules/nauset-cli</module>
     <module>modules/nauset-simulator</module>
@@ -104,6 +105,11 @@
       <dependency>
         <groupId>org.nauset</groupId>
         <artifactId>nauset-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
+        <artifactId>nauset-observer</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

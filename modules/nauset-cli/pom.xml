@@ -33,6 +33,10 @@
     </dependency>
     <dependency>
       <groupId>org.nauset</groupId>
+      <artifactId>nauset-observer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
       <artifactId>nauset-admin</artifactId>
     </dependency>
     <dependency>

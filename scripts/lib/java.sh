@@ -84,7 +84,7 @@ exec_nauset() {
   local library_directory=$1 options_directory=$2 profile=command cache_file
   shift 2
   case "${1:-} ${2:-}" in
-    "validator run") profile=validator ;;
+    "validator run" | "observer run") profile=validator ;;
     "submit "* | "tail "* | "inbox "* | "receipt "*) profile=stream ;;
     "gateway serve") profile=gateway ;;
     "reader serve") profile=reader ;;

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.cli.observer.ObserverCommand;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -38,6 +39,7 @@ public final class NausetCommand {
             ClusterCommand.class,
             CeremonyCommand.class,
             ValidatorCommand.class,
+            ObserverCommand.class,
             ClientCommand.class,
             MemberCommand.class,
             GatewayCommand.class,
@@ -57,7 +59,7 @@ public final class NausetCommand {
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length == 0 || !List.of("validator", "gateway", "reader").contains(arguments[0])) {
+        if (arguments.length == 0 || !List.of("validator", "observer", "gateway", "reader").contains(arguments[0])) {
             // logback.xml reads this property. Only a service reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
         }

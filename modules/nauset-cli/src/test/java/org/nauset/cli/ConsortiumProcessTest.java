@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.validator.monitoring.HealthProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nauset.admin.cluster.ReadinessProbe;
 import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.admin.cluster.ValidatorProcesses;
 import org.nauset.client.ClientConfig;
@@ -183,7 +183,7 @@ class ConsortiumProcessTest {
     private void waitUntilReady() throws InterruptedException {
         assertThat(ValidatorProcesses.waitUntil(
                         () -> validators.keySet().stream()
-                                .allMatch(index -> ReadinessProbe.isReady(
+                                .allMatch(index -> HealthProbe.isReady(
                                         addresses.get(index).metricsAddress())),
                         TIMEOUT))
                 .isTrue();

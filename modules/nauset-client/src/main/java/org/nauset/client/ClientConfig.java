@@ -27,6 +27,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param epochFile keeps the verified epoch proofs
  * @param requestSecretFile a key file with a durable gateway's request secret; see {@link Credentials#deriveRequestSecret}
  * @param proxyAddress the HTTP CONNECT proxy of every connection to a validator; if null, the JVM's proxy settings apply
+ * @param observer the only server that a reader uses, or null for the validators
  */
 public record ClientConfig(
         Path genesisFile,
@@ -39,7 +40,7 @@ public record ClientConfig(
         int maxInFlightInstructions,
         Path epochFile,
         @Nullable Path requestSecretFile,
-        @Nullable NetworkAddress proxyAddress) {
+        @Nullable NetworkAddress proxyAddress, @Nullable ObserverEndpoint observer) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -52,8 +53,15 @@ public record ClientConfig(
     /** @throws ConfigException if a key is missing, unknown or out of range */
     public static ClientConfig read(Path path) {
         ConfigFile file = ConfigFile.read(path);
+        ClientConfig config = read(file);
+        file.rejectUnknownKeys();
+        return config;
+    }
+
+    /** For a file that has further keys. */
+    public static ClientConfig read(ConfigFile file) {
         Path genesisFile = file.getPath("genesis_file");
-        ClientConfig config = new ClientConfig(
+        return new ClientConfig(
                 genesisFile,
                 file.getInt("member_index", 0, Member.MAX_MEMBER_COUNT - 1),
                 file.getPath("key_file"),
@@ -66,9 +74,7 @@ public record ClientConfig(
                         ? file.getPath("epoch_file")
                         : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"),
                 file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null,
-                file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null);
-        file.rejectUnknownKeys();
-        return config;
+                file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null, ObserverEndpoint.read(file, readRole(file)));
     }
 
     private static @Nullable CallerRole readRole(ConfigFile file) {

@@ -1,5 +1,6 @@
 package org.nauset.client;
 
+import org.nauset.protocol.genesis.Member;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ public final class ClientException extends RuntimeException {
 
     private final ApiError error;
     private final boolean isPrunedAtQuorum;
+    private final boolean isMissingAtObserver;
 
     public ClientException(ErrorCode code, String message) {
         this(ApiErrors.createError(code, message));
@@ -23,18 +25,19 @@ public final class ClientException extends RuntimeException {
 
     /** Has no stack trace, because an overloaded gateway refuses instructions at a high rate. */
     public ClientException(ApiError error) {
-        this(error, error.getCode() == ErrorCode.PRUNED);
+        this(error, error.getCode() == ErrorCode.PRUNED, false);
     }
 
-    private ClientException(ApiError error, boolean isPrunedAtQuorum) {
+    private ClientException(ApiError error, boolean isPrunedAtQuorum, boolean isMissingAtObserver) {
         super(error.getCode() + ": " + error.getMessage(), null, true, false);
         this.error = error;
         this.isPrunedAtQuorum = isPrunedAtQuorum;
+this.isMissingAtObserver = isMissingAtObserver;
     }
 
     /** An UNAVAILABLE for which {@link #isPrunedAtQuorum} holds. */
     public static ClientException createPrunedAtQuorum(String message) {
-        return new ClientException(ApiErrors.createError(ErrorCode.UNAVAILABLE, message), true);
+        return new ClientException(ApiErrors.createError(ErrorCode.UNAVAILABLE, message), true, false);
     }
 
     /** Names the validator, and reduces its untrusted text to one short printable line. */
@@ -42,8 +45,12 @@ public final class ClientException extends RuntimeException {
         String message = CharMatcher.inRange(' ', '~')
                 .negate()
                 .replaceFrom(Ascii.truncate(error.getMessage(), MAX_REMOTE_MESSAGE_LENGTH, "..."), '?');
-        return new ClientException(error.toBuilder()
-                .setMessage("validatorIndex=" + validatorIndex + ": " + message)
+                boolean isObserver = validatorIndex == Member.OBSERVER_INDEX;
+        if (isObserver && (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.PRUNED)) {
+            return new ClientException(ApiErrors.createError(ErrorCode.UNAVAILABLE,
+                "the observer lacks the data, and only the validators can show that it does not exist (observer: " + message + ")"), false, true);
+        }
+        return new ClientException(error.toBuilder().setMessage((isObserver ? "observer" : "validatorIndex=" + validatorIndex) + ": " + message)
                 .build());
     }
 
@@ -80,10 +87,15 @@ public final class ClientException extends RuntimeException {
         return isPrunedAtQuorum;
     }
 
+    /** True for an UNAVAILABLE whose cause is that the configured observer has deleted the data, or does not have it yet. */
+    public boolean isMissingAtObserver() {
+        return isMissingAtObserver;
+    }
+
     /** Returns the same error, with prefix before its message. */
     public ClientException withMessagePrefix(String prefix) {
         return new ClientException(
-                error.toBuilder().setMessage(prefix + error.getMessage()).build(), isPrunedAtQuorum);
+                error.toBuilder().setMessage(prefix + error.getMessage()).build(), isPrunedAtQuorum, isMissingAtObserver);
     }
 
     public boolean isRetryable() {

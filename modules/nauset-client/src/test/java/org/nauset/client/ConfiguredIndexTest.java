@@ -127,6 +127,7 @@ class ConfiguredIndexTest {
                 1,
                 directory.resolve("epochs.json"),
                 null,
+                null,
                 null);
         try (ClientContext context = ClientContext.open(config)) {
             return context.getCommittee().epoch();

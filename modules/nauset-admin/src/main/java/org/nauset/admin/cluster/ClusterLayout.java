@@ -32,6 +32,10 @@ public record ClusterLayout(Path directory) {
         return getValidatorDirectory(validatorIndex).resolve("validator.log");
     }
 
+    public Path getObserverDirectory(int observerIndex) {
+        return directory.resolve("observers").resolve(Integer.toString(observerIndex));
+    }
+
     public Path getMemberKeyFile(int memberIndex) {
         return directory
                 .resolve("members")

@@ -1,5 +1,6 @@
 package org.nauset.admin.cluster;
 
+import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -84,7 +85,7 @@ public final class LocalCluster {
             boolean areAllReady = ValidatorProcesses.waitUntil(
                     () -> {
                         startedProcesses.forEach(this::checkProcessAlive);
-                        unreadyValidators.values().removeIf(ReadinessProbe::isReady);
+                        unreadyValidators.values().removeIf(HealthProbe::isReady);
                         return unreadyValidators.isEmpty();
                     },
                     timeout);

@@ -1,5 +1,6 @@
 package org.nauset.admin.cluster;
 
+import java.util.List;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -30,7 +31,13 @@ public final class TestClusterWriter {
     private final ClusterLayout layout;
     private final DealtCluster cluster;
 
-    private TestClusterWriter(TestClusterOptions options) {
+    private final List<TestObserver> observers;
+
+    private TestClusterWriter(TestClusterOptions options, List<ValidatorAddresses> observerAddresses) {
+        SecureRandom random = new SecureRandom();
+        observers = IntStream.range(0, observerAddresses.size())
+            .mapToObj(index -> TestObserver.generate(index % options.addresses().size(), observerAddresses.get(index), random))
+            .toList();
         this.options = options;
         this.layout = new ClusterLayout(options.directory());
         this.cluster = DealtCluster.dealCluster(
@@ -42,8 +49,7 @@ public final class TestClusterWriter {
                 options.addresses().stream()
                         .map(addresses -> addresses.clientAddress().toString())
                         .toList(),
-                options.gatewayMembers(),
-                new SecureRandom());
+                options.gatewayMembers(), random).withFurtherClients(observers.stream().flatMap(TestObserver::streamClients));
     }
 
     /**
@@ -52,6 +58,11 @@ public final class TestClusterWriter {
      * @throws ConfigException if the directory already holds cluster files, or a file cannot be written
      */
     public static DealtCluster writeCluster(TestClusterOptions options) {
+        return writeCluster(options, List.of());
+    }
+
+    /** Also writes one observer for each element of observerAddresses. Observer i belongs to member i mod n. */
+    public static DealtCluster writeCluster(TestClusterOptions options, List<ValidatorAddresses> observerAddresses) {
         ClusterLayout layout = new ClusterLayout(options.directory());
         Stream.of(layout.getGenesisFile(), layout.getValidatorDirectory(0), layout.getReaderConfigFile())
                 .filter(Files::exists)
@@ -59,7 +70,7 @@ public final class TestClusterWriter {
                 .ifPresent(path -> {
                     throw new ConfigException(path, "already exists; a new cluster needs a new directory");
                 });
-        return new TestClusterWriter(options).writeFiles();
+        return new TestClusterWriter(options, observerAddresses).writeFiles();
     }
 
     private DealtCluster writeFiles() {
@@ -74,6 +85,7 @@ public final class TestClusterWriter {
                         layout.getGatewayKeyFile(gatewayIndex),
                         gatewayIndex));
         writeClient(layout.getReaderConfigFile(), layout.getReaderKeyFile(), cluster.getGatewayCount());
+        IntStream.range(0, observers.size()).forEach(index -> observers.get(index).writeFiles(layout, index));
         return cluster;
     }
 

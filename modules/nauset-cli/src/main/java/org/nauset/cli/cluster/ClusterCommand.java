@@ -1,5 +1,6 @@
 package org.nauset.cli.cluster;
 
+import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,7 +11,6 @@ import org.nauset.admin.CommandException;
 import org.nauset.admin.UsageException;
 import org.nauset.admin.cluster.HostsFile;
 import org.nauset.admin.cluster.LocalCluster;
-import org.nauset.admin.cluster.ReadinessProbe;
 import org.nauset.admin.cluster.TestClusterOptions;
 import org.nauset.admin.cluster.TestClusterWriter;
 import org.nauset.admin.cluster.ValidatorAddresses;
@@ -46,8 +46,8 @@ public final class ClusterCommand {
                             paramLabel = "G",
                             description = "Gateway g belongs to member g mod N.")
                     int gatewayCount,
-            @Option(
-                            names = "--base-port",
+            @Option(names = "--observers", defaultValue = "0", paramLabel = "O", description = "Observer i is the standby of member i mod N, with the host and ports of a validator N + i. Default: 0.") int observerCount,
+            @Option(names = "--base-port",
                             defaultValue = "7100",
                             paramLabel = "P",
                             description =
@@ -62,13 +62,17 @@ public final class ClusterCommand {
         long gatewayLimit =
                 (long) ProtocolParameters.createDefaults(validatorCount).maxGatewaysPerMember() * validatorCount;
         UsageException.checkOptionRange("gateway_count", gatewayCount, 0, Math.min(gatewayLimit, MAX_GATEWAY_COUNT));
+        // The test cluster has one reader, and each observer adds two.
+        int maxObserversPerMember = (ProtocolParameters.createDefaults(validatorCount).maxReadersPerMember() - 1) / 2;
+        UsageException.checkOptionRange("observer_count", observerCount, 0, (long) maxObserversPerMember * validatorCount);
         List<String> hosts = hostsFile == null ? List.of(ValidatorAddresses.LOOPBACK_HOST) : HostsFile.read(hostsFile);
-        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(validatorCount, hosts, basePort);
+        List<ValidatorAddresses> allAddresses = ValidatorAddresses.assignAddresses(validatorCount + observerCount, hosts, basePort);
+List<ValidatorAddresses> addresses = allAddresses.subList(0, validatorCount);
         TestClusterOptions options = TestClusterOptions.createDefaults(option.directory, addresses, gatewayCount);
         if (hostsFile != null) {
             options = options.withValidatorSettings(index -> createWildcardListenSettings(addresses.get(index)));
         }
-        DealtCluster cluster = TestClusterWriter.writeCluster(options);
+        DealtCluster cluster = TestClusterWriter.writeCluster(options, allAddresses.subList(validatorCount, allAddresses.size()));
         System.err.printf(
                 "Wrote a test cluster of %d validators and %d gateways to %s.%n",
                 validatorCount, gatewayCount, option.directory);
@@ -105,7 +109,7 @@ public final class ClusterCommand {
         try (StandardOutput output = new StandardOutput()) {
             for (int validatorIndex : cluster.getValidatorIndexes()) {
                 ProcessHandle process = processes.get(validatorIndex);
-                boolean isReady = process != null && ReadinessProbe.isReady(cluster.readMetricsAddress(validatorIndex));
+                boolean isReady = process != null && HealthProbe.isReady(cluster.readMetricsAddress(validatorIndex));
                 output.writeJsonLine(
                         process == null
                                 ? new StatusLine(validatorIndex, "stopped", null)

@@ -1,5 +1,6 @@
 package org.nauset.lab.cluster;
 
+import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +20,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.cluster.ClusterLayout;
-import org.nauset.admin.cluster.ReadinessProbe;
 import org.nauset.admin.cluster.TestClusterWriter;
 import org.nauset.admin.cluster.ValidatorAddresses;
 import org.nauset.admin.cluster.ValidatorProcesses;
@@ -342,6 +342,6 @@ final class LocalRun implements AutoCloseable {
 
     private static boolean isReady(ValidatorSupervisor supervisor) {
         return supervisor.findCurrentSample().filter(MetricsSample::isActive).isPresent()
-                && ReadinessProbe.isReady(supervisor.getSetup().metricsAddress());
+                && HealthProbe.isReady(supervisor.getSetup().metricsAddress());
     }
 }

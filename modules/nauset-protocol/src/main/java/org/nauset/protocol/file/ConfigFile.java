@@ -108,11 +108,15 @@ public final class ConfigFile {
 
     /** Returns a required path. A relative path starts at the directory of this file. */
     public Path getPath(String key) {
-        if (getString(key).isBlank()) {
+        return resolvePath(key, getString(key));
+    }
+
+    private Path resolvePath(String key, String text) {
+        if (text.isBlank()) {
             throw createError(key, "is empty; expected a path");
         }
         try {
-            return file.toAbsolutePath().resolveSibling(getString(key));
+            return file.toAbsolutePath().resolveSibling(text);
         } catch (InvalidPathException e) {
             throw createError(key, "is not a valid path: " + e.getReason());
         }
@@ -145,6 +149,15 @@ public final class ConfigFile {
         return elements.stream()
                 .map(value -> (int) checkRange(key, (Long) value, minValue, maxValue))
                 .toList();
+    }
+
+    /** Returns an array of paths as {@link #getPath} resolves them, or an empty list if the key is absent. */
+    public List<Path> getPathList(String key) {
+        List<?> elements = hasKey(key) ? getValue(key, TomlArray.class, "an array of paths").toList() : List.of();
+        if (!elements.stream().allMatch(String.class::isInstance)) {
+            throw createError(key, "has an element of the wrong type; expected an array of paths");
+        }
+        return elements.stream().map(text -> resolvePath(key, (String) text)).toList();
     }
 
     /** Returns a table of addresses whose keys are validator indexes, or an empty map if the key is absent. */

@@ -88,6 +88,11 @@ public record DealtCluster(Genesis genesis, List<MemberSecrets> memberSecrets, L
         return new DealtCluster(genesis.withProtocolVersion(version), memberSecrets, clientSeeds);
     }
 
+    /** The same keys, in a cluster whose genesis also enrols clients. Their seeds are not in clientSeeds. */
+    public DealtCluster withFurtherClients(Stream<ClientIdentity> clients) {
+        return new DealtCluster(genesis.withInitialClients(Stream.concat(genesis.initialClients().stream(), clients).toList()), memberSecrets, clientSeeds);
+    }
+
     public int getGatewayCount() {
         return clientSeeds.size() - 1;
     }
@@ -96,13 +101,13 @@ public record DealtCluster(Genesis genesis, List<MemberSecrets> memberSecrets, L
         return clientSeeds.get(getGatewayCount());
     }
 
-    private static Bytes generateSeed(Random random) {
+    public static Bytes generateSeed(Random random) {
         byte[] seed = new byte[Ed25519Keys.SEED_SIZE_BYTES];
         random.nextBytes(seed);
         return Bytes.wrap(seed);
     }
 
-    private static Bytes derivePublicKey(Bytes seed) {
+    public static Bytes derivePublicKey(Bytes seed) {
         return Bytes.wrap(Ed25519Keys.derivePublicKey(seed.toByteArray()));
     }
 }

@@ -75,6 +75,10 @@ public record Genesis(
                 initialClients);
     }
 
+    public Genesis withInitialClients(List<ClientIdentity> clients) {
+        return new Genesis(protocolVersion, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, clients);
+    }
+
     /** Format 1 has no protocol version, and means version 1. Each genesis has exactly one format, and so one ID. */
     public int getFormatVersion() {
         return protocolVersion == ProtocolRules.FIRST_VERSION ? 1 : 2;

@@ -1,5 +1,6 @@
 package org.nauset.protocol.tls;
 
+import org.nauset.protocol.genesis.Member;
 import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -59,7 +60,7 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
         int validatorIndex = endorsement.validatorIndex();
         if (expectedIndex != ANY_VALIDATOR && validatorIndex != expectedIndex) {
             throw new CertificateException(
-                    "the certificate has validatorIndex=%s; expected %s".formatted(validatorIndex, expectedIndex));
+                    "the certificate has validatorIndex=%s; expected %s".formatted(describeIndex(validatorIndex), describeIndex(expectedIndex)));
         }
         List<Bytes> publicKeys = validatorKeys.apply(validatorIndex);
         if (publicKeys.isEmpty()) {
@@ -70,6 +71,9 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
             if (endorsement.isSignedBy(context, certificate.getPublicKey(), publicKey)) {
                 return publicKey;
             }
+        }
+        if (validatorIndex == Member.OBSERVER_INDEX) {
+            throw new CertificateException("the certificate is not endorsed by observer_public_key for clusterId=" + context.clusterId());
         }
         // Clients truncate the message after 300 characters.
         throw new CertificateException(
@@ -114,6 +118,10 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
     @Override
     public X509Certificate[] getAcceptedIssuers() {
         return new X509Certificate[0];
+    }
+
+    private static String describeIndex(int index) {
+        return index == Member.OBSERVER_INDEX ? "observer" : Integer.toString(index);
     }
 
     private void checkChain(X509Certificate[] chain) throws CertificateException {

@@ -39,9 +39,13 @@ public record NetworkConfig(
         return new NetworkConfig(
                 getAddress(config, "peer_listen_address", member == null ? null : member.peerAddress()),
                 getAddress(config, "client_listen_address", member == null ? null : member.clientAddress()),
-                getAddress(config, "metrics_listen_address", DEFAULT_METRICS_LISTEN_ADDRESS),
+                readMetricsAddress(config),
                 config.getAddressTable("peer_addresses", Member.MAX_MEMBER_COUNT),
                 config.getLong("sync_bytes_per_second", DEFAULT_SYNC_BYTES_PER_SECOND, 1L << 20, 1L << 34));
+    }
+
+    public static NetworkAddress readMetricsAddress(ConfigFile config) {
+        return getAddress(config, "metrics_listen_address", DEFAULT_METRICS_LISTEN_ADDRESS);
     }
 
     private static NetworkAddress getAddress(ConfigFile config, String key, @Nullable String defaultAddress) {

@@ -46,6 +46,11 @@ public record ValidatorConfig(
 
     /** @throws ConfigException if a file is unreadable, a key is unknown or invalid, or a secret key is not this validator's */
     public static ValidatorConfig read(Path file) {
+        return read(file, List.of());
+    }
+
+    /** @param knownProofs verified, from epoch 1 on. They replace those of epoch_file if they reach further. */
+    public static ValidatorConfig read(Path file, List<EpochProof> knownProofs) {
         ConfigFile config = ConfigFile.read(file);
         Genesis genesis = GenesisFile.read(config.getPath("genesis_file"));
         int validatorIndex = config.getInt("validator_index", 0, Member.MAX_MEMBER_COUNT - 1);
@@ -67,9 +72,10 @@ public record ValidatorConfig(
         CredentialFiles credentialFiles = CredentialFiles.read(config, storage.dataDirectory());
         Path epochFile = config.getPath("epoch_file", "epochs.json");
         // Only the default file may be missing.
-        List<EpochProof> importedProofs = config.hasKey("epoch_file") || Files.exists(epochFile)
+        List<EpochProof> fileProofs = config.hasKey("epoch_file") || Files.exists(epochFile)
                 ? EpochProofFile.read(epochFile, genesis).getProofs()
                 : List.of();
+        List<EpochProof> importedProofs = knownProofs.size() > fileProofs.size() ? knownProofs : fileProofs;
         config.rejectUnknownKeys();
         return new ValidatorConfig(
                 genesis,

@@ -22,7 +22,7 @@ import org.nauset.storage.disk.LinuxFunctions;
  *
  * <p>G1 takes old regions from the lowest free addresses and young regions from the highest. Only speed depends on that.
  */
-final class HeapPreToucher {
+public final class HeapPreToucher {
     /** The distance kept ahead of each generation is 1/24 of the heap: 128 MiB of 3 GiB. */
     private static final int HEADROOM_DIVISOR = 24;
 
@@ -57,7 +57,7 @@ final class HeapPreToucher {
     }
 
     /** The thread runs until the process ends. It does nothing except on Linux with G1. */
-    static void startThread() {
+    public static void startThread() {
         if (LinuxFunctions.IS_AVAILABLE) {
             Thread.ofPlatform().name("nauset-heap").daemon().start(HeapPreToucher::followHeapUsage);
         }

@@ -18,7 +18,7 @@ public abstract sealed class Node implements AutoCloseable permits Validator, Ob
 
     /**
      * @param assembly starts the parts, and puts them on the stack
-     * @throws IllegalStateException if the node cannot start; the cause has been logged
+     * @throws NodeFailedException if the node cannot start; the cause has been logged
      */
     Node(Termination termination, Function<ResourceStack, StatusPublisher> assembly) {
         this.termination = termination;
@@ -33,7 +33,7 @@ public abstract sealed class Node implements AutoCloseable permits Validator, Ob
             termination.reportFailure(exception);
             resources.closeResources(termination::reportFailure);
             Throwable cause = termination.waitForOutcome().orElse(exception);
-            throw new IllegalStateException(
+            throw new NodeFailedException(
                     "%s cannot start: %s".formatted(termination.getNodeName(), cause.getMessage()), cause);
         }
     }
@@ -42,13 +42,13 @@ public abstract sealed class Node implements AutoCloseable permits Validator, Ob
         return publisher.getStatus();
     }
 
-    public final EpochChain getEpochChain() {
-        return publisher.getEpochChain();
-    }
-
-    /** True once {@link #waitForFailure} no longer blocks. */
-    public final boolean isStopping() {
-        return termination.isStopping();
+    /** Does not block. */
+    public final void throwIfFailed() {
+        if (termination.isStopping()) {
+            waitForFailure().ifPresent(cause -> {
+                throw new NodeFailedException(termination.getNodeName() + " has failed: " + cause.getMessage(), cause);
+            });
+        }
     }
 
     /** Blocks until the node starts to stop. Returns the failure, or nothing if it was closed. */

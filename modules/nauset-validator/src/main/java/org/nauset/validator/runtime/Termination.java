@@ -30,8 +30,13 @@ public final class Termination {
         outcome.complete(Optional.empty());
     }
 
+    /** For the process around a node that has a termination of its own. */
+    public void reportLoggedFailure(NodeFailedException failure) {
+        outcome.complete(Optional.of(failure));
+    }
+
     /** Later failures are consequences of the first, or of the shutdown. */
-    public synchronized void reportFailure(Throwable failure) {
+    synchronized void reportFailure(Throwable failure) {
         String threadName = Thread.currentThread().getName();
         if (outcome.complete(Optional.of(failure))) {
             // An I/O error or a configuration error is the operator's to fix, and its stack trace would not help.

@@ -1,5 +1,8 @@
 package org.nauset.client.internal.epoch;
 
+import org.nauset.client.ObserverEndpoint;
+import org.nauset.client.internal.transport.ServerIdentity;
+import org.nauset.protocol.api.CallerRole;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,6 +44,7 @@ public final class EpochFollower {
     private final ClientRuntime runtime;
     private final EpochStore store;
     private final List<Integer> preferredValidators;
+    private final @Nullable ObserverEndpoint observer;
     private final long maxDelayMillis;
     private final long startNanos = System.nanoTime();
 
@@ -51,17 +55,18 @@ public final class EpochFollower {
 
     /** @param maxDelay of a fetch after a successful call. It spreads the load of clients that learn of an epoch together. */
     public EpochFollower(
-            ClientRuntime runtime, EpochStore store, List<Integer> preferredValidators, Duration maxDelay) {
+            ClientRuntime runtime, EpochStore store, List<Integer> preferredValidators, @Nullable ObserverEndpoint observer, Duration maxDelay) {
+ this.observer = observer;
         this.runtime = runtime;
         this.store = store;
         this.preferredValidators = preferredValidators;
         maxDelayMillis = maxDelay.toMillis();
-        directory = new ValidatorDirectory(store.getChain().getNewest().committee(), preferredValidators);
+        directory = new ValidatorDirectory(store.getChain().getNewest().committee(), preferredValidators, observer != null);
     }
 
     /** The copy shares the verified epochs, and has fetches of its own. */
     public EpochFollower createCopy(Duration maxDelay) {
-        return new EpochFollower(runtime, store, preferredValidators, maxDelay);
+        return new EpochFollower(runtime, store, preferredValidators, observer, maxDelay);
     }
 
     /** That of the newest epoch that any client of the context has verified. The same object until the epoch changes. */
@@ -76,15 +81,11 @@ public final class EpochFollower {
     /** @throws ConfigException if validatorIndex belongs to no current or former member */
     public ValidatorConnection openConnection(Credentials credentials, int validatorIndex, EventLoop eventLoop) {
         int epoch = getEpoch();
-        Member member = store.getChain().findMember(validatorIndex, epoch);
-        if (member == null) {
-            throw new ConfigException("validatorIndex=%s; expected 0 to %s"
-                    .formatted(validatorIndex, directory.getCommittee().nextMemberIndex() - 1));
-        }
+        ServerIdentity server = findServer(credentials, validatorIndex, epoch);
         return new ValidatorConnection(
                 validatorIndex,
-                runtime.openChannel(member, eventLoop),
-                runtime.createHeaders(credentials, member, epoch),
+                runtime.openChannel(server, eventLoop),
+                runtime.createHeaders(credentials, server, epoch),
                 (connection, reportedEpoch, isRefusal) -> reportedEpoch <= getEpoch()
                         ? CompletableFuture.completedFuture(null)
                         : scheduleFetch(
@@ -104,6 +105,23 @@ public final class EpochFollower {
     /** Fetches without a delay, for a client that cannot continue in the epoch that it knows. */
     public CompletableFuture<?> fetchLaterEpochs(ValidatorConnection connection) {
         return fetchEpochs(connection, Integer.MAX_VALUE);
+    }
+
+    private ServerIdentity findServer(Credentials credentials, int validatorIndex, int epoch) {
+        if (observer != null) {
+            credentials.checkRole(CallerRole.READER);
+            if (validatorIndex != Member.OBSERVER_INDEX) {
+                throw new ConfigException("this call needs validatorIndex=%s, but the configuration uses only observer_address=%s"
+                    .formatted(validatorIndex, observer.address()));
+            }
+            return new ServerIdentity(validatorIndex, observer.address().toString(), observer.publicKey());
+        }
+        Member member = store.getChain().findMember(validatorIndex, epoch);
+        if (member == null) {
+            throw new ConfigException("validatorIndex=%s; expected 0 to %s"
+                    .formatted(validatorIndex, directory.getCommittee().nextMemberIndex() - 1));
+        }
+        return ServerIdentity.fromMember(member);
     }
 
     private int getEpoch() {
@@ -171,7 +189,7 @@ public final class EpochFollower {
 
     private synchronized void adoptCommittee(Committee committee) {
         if (committee.epoch() > directory.getCommittee().epoch()) {
-            directory = new ValidatorDirectory(committee, preferredValidators);
+            directory = new ValidatorDirectory(committee, preferredValidators, observer != null);
         }
     }
 

@@ -126,6 +126,9 @@ public final class EndPositionQuery {
     }
 
     private String describeFailure() {
+        if (context.getDirectory().usesObserver()) {
+            return "the end of the order is unknown, although it is at least position=" + newestEnd.position();
+        }
         return "the end of the order is unknown, because no quorum confirms a block after height=%s: activeCount=%s, quorumSize=%s%s"
                 .formatted(
                         newestEnd.height(),

@@ -116,7 +116,7 @@ public final class QueryRunner {
             if (result != null
                     || computeRemainingTime().isNegative()
                     || Thread.currentThread().isInterrupted()) {
-                throw query.createFailure(context.addRoute(failureMessage.get()));
+                throw query.createFailure(context.addRoute(failureMessage.get() + (directory.usesObserver() ? "; this reader uses only an observer, which counts towards no quorum" : "")));
             }
             transport.deliverReply(query, Math.min(query.runStep() - getMillis(), MAX_WAIT_MILLIS));
         }
@@ -173,6 +173,9 @@ public final class QueryRunner {
             try {
                 query.recordReply(validatorIndex, ClientException.joinCall(reply.result()));
             } catch (ClientException error) {
+                if (directory.usesObserver() && (error.getCode() != ErrorCode.UNAVAILABLE || error.isMissingAtObserver())) {
+                    throw error;
+                }
                 abortRequest(validatorIndex);
                 query.recordError(validatorIndex, error);
             }

@@ -12,8 +12,14 @@ import org.nauset.protocol.genesis.Member;
 public final class ValidatorDirectory {
     private final Committee committee;
     private final List<Integer> preferredValidators;
+    private final boolean usesObserver;
 
     public ValidatorDirectory(Committee committee, List<Integer> preferredValidators) {
+        this(committee, preferredValidators, false);
+    }
+
+    public ValidatorDirectory(Committee committee, List<Integer> preferredValidators, boolean usesObserver) {
+        this.usesObserver = usesObserver;
         this.committee = committee;
         this.preferredValidators = preferredValidators.stream()
                 .distinct()
@@ -23,6 +29,11 @@ public final class ValidatorDirectory {
 
     public Committee getCommittee() {
         return committee;
+    }
+
+    /** True if an observer is the only server. Its replies count towards no threshold of the committee. */
+    public boolean usesObserver() {
+        return usesObserver;
     }
 
     public boolean hasValidator(int validatorIndex) {
@@ -46,6 +57,9 @@ public final class ValidatorDirectory {
 
     /** All validators: the preferred ones, then the others in random order. */
     public List<Integer> listValidators(int memberIndex, Random random) {
+        if (usesObserver) {
+            return List.of(Member.OBSERVER_INDEX);
+        }
         List<Integer> preferred = listPreferred(memberIndex);
         List<Integer> validators = new ArrayList<>(preferred);
         committee.listRecipients().stream()

@@ -59,7 +59,7 @@ public final class ClientRuntime implements AutoCloseable {
     private final SigningContext signingContext;
     private final Map<Integer, NetworkAddress> addressOverrides;
     private final @Nullable NetworkAddress proxyAddress;
-    private final Map<Member, SslContext> tlsContexts = new ConcurrentHashMap<>();
+    private final Map<ServerIdentity, SslContext> tlsContexts = new ConcurrentHashMap<>();
     private final EventLoopGroup eventLoops;
     private final ExecutorService handshakeExecutor;
     /** Separate from the handshakes, so that a mass failover delays no receipt. */
@@ -106,12 +106,12 @@ public final class ClientRuntime implements AutoCloseable {
 
     /** Does not block. All of the channel's I/O and callbacks run on eventLoop. */
     @SuppressWarnings("deprecation") // The alternative to nameResolverFactory is a registry for the whole process.
-    public ManagedChannel openChannel(Member member, EventLoop eventLoop) {
+    public ManagedChannel openChannel(ServerIdentity server, EventLoop eventLoop) {
         if (eventLoop.isShuttingDown()) {
             throw new ClientException(ErrorCode.UNAVAILABLE, "the ClientContext is closed");
         }
-        NetworkAddress override = addressOverrides.get(member.memberIndex());
-        String address = override == null ? member.clientAddress() : override.toString();
+        NetworkAddress override = addressOverrides.get(server.index());
+        String address = override == null ? server.address() : override.toString();
         return NettyChannelBuilder.forTarget(AddressResolverProvider.TARGET)
                 .nameResolverFactory(new AddressResolverProvider(address, proxyAddress))
                 .intercept(proxyAddress == null ? List.of() : List.of(new ProxyErrorInterceptor(proxyAddress, address)))
@@ -125,8 +125,8 @@ public final class ClientRuntime implements AutoCloseable {
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .executor(eventLoop)
                 .offloadExecutor(handshakeExecutor)
-                .sslContext(tlsContexts.computeIfAbsent(member, this::createTlsContext))
-                .overrideAuthority(TlsIdentity.getServerName(member.memberIndex()))
+                .sslContext(tlsContexts.computeIfAbsent(server, this::createTlsContext))
+                .overrideAuthority(TlsIdentity.getServerName(server.index()))
                 .disableRetry()
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -138,9 +138,9 @@ public final class ClientRuntime implements AutoCloseable {
                 .build();
     }
 
-    /** The metadata of each call to member's validator, by a client that knows epoch. */
-    public Metadata createHeaders(Credentials credentials, Member member, int epoch) {
-        TokenAudience audience = TokenAudience.create(genesis, member.memberIndex(), member.validatorPublicKey());
+    /** The metadata of each call to server, by a client that knows epoch. */
+    public Metadata createHeaders(Credentials credentials, ServerIdentity server, int epoch) {
+        TokenAudience audience = TokenAudience.create(genesis, server.index(), server.publicKey());
         Metadata headers = new Metadata();
         headers.put(
                 AuthenticationToken.METADATA_KEY,
@@ -164,12 +164,12 @@ public final class ClientRuntime implements AutoCloseable {
         return Executors.newFixedThreadPool(threadCount, CallbackGuard.createThreadFactory(poolName));
     }
 
-    private SslContext createTlsContext(Member member) {
+    private SslContext createTlsContext(ServerIdentity server) {
         try {
             SslContext context = GrpcSslContexts.configure(SslContextBuilder.forClient(), SslProvider.OPENSSL)
                     .protocols("TLSv1.3")
                     .trustManager(ValidatorTrustManager.createForValidator(
-                            signingContext, member.memberIndex(), member.validatorPublicKey()))
+                            signingContext, server.index(), server.publicKey()))
                     .build();
             // Independent clients share this object, and must not resume one another's sessions.
             ((OpenSslSessionContext) context.sessionContext()).setSessionCacheEnabled(false);

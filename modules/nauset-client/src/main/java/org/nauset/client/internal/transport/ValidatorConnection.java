@@ -152,7 +152,8 @@ public final class ValidatorConnection implements AutoCloseable {
         return reply;
     }
 
-    void reportEpoch(int epoch, boolean isRefusal) {
+    /** Fetches the proofs up to epoch, unless it is known. */
+    public void reportEpoch(int epoch, boolean isRefusal) {
         if (epoch > 0) {
             epochFetch = epochHandler.handleEpoch(this, epoch, isRefusal);
         }

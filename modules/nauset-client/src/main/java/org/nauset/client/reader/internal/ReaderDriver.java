@@ -1,5 +1,7 @@
 package org.nauset.client.reader.internal;
 
+import java.time.Instant;
+import org.nauset.protocol.genesis.Member;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ public final class ReaderDriver implements AutoCloseable {
     private final ReaderProtocol protocol;
     private final EventLoop eventLoop;
     private final @Nullable Integer pinnedIndex;
+    private final boolean usesObserver;
     private final long startNanos = System.nanoTime();
 
     // Only the event loop uses these fields.
@@ -101,6 +104,10 @@ public final class ReaderDriver implements AutoCloseable {
             try (ClusterClient client = new ClusterClient(context, credentials)) {
                 client.fetchEpochs();
             }
+        }
+        usesObserver = context.getDirectory().usesObserver();
+        if (usesObserver && pinnedIndex == null) {
+            pinnedIndex = Member.OBSERVER_INDEX;
         }
         this.protocol = protocol;
         this.context = context;
@@ -158,9 +165,12 @@ public final class ReaderDriver implements AutoCloseable {
         if (error != null || !hasTimedOut || isUpToDate) {
             return error;
         }
-        return new ClientException(
-                ErrorCode.UNAVAILABLE,
-                (hasRecentCheckpoint()
+                if (isObserverBehind() && !tip.equals(Tip.NONE)) {
+            return new ClientException(ErrorCode.UNAVAILABLE,
+                "the observer's newest block has time=%s, so the observer is behind or cut off, the cluster has paused, or this host's clock is ahead"
+                    .formatted(Instant.ofEpochMilli(tip.timestampMillis())));
+        }
+        return new ClientException(ErrorCode.UNAVAILABLE, (hasRecentCheckpoint()
                                 ? "no source has answered for " + protocol.getPositionName() + "=" + nextPosition
                                         + " yet"
                                 : "no connected validator has shown a new checkpoint recently")
@@ -214,6 +224,11 @@ public final class ReaderDriver implements AutoCloseable {
         return getNowMillis() - advanceMillis < CHECKPOINT_TIMEOUT_MILLIS;
     }
 
+    /** The checkpoints of an observer that is catching up advance too, and no other server can show newer ones. */
+    private boolean isObserverBehind() {
+        return usesObserver && System.currentTimeMillis() - tip.timestampMillis() >= CHECKPOINT_TIMEOUT_MILLIS;
+    }
+
     private void scheduleTick() {
         scheduleEvent(() -> eventLoop.schedule(this::scheduleTick, TICK_MILLIS, TimeUnit.MILLISECONDS));
     }
@@ -232,7 +247,7 @@ public final class ReaderDriver implements AutoCloseable {
                     advanceSearch();
                 }
                 selector.advanceTime(getNowMillis());
-                isUpToDate = selector.isUpToDate() && hasRecentCheckpoint();
+                isUpToDate = selector.isUpToDate() && hasRecentCheckpoint() && !isObserverBehind();
                 if (isUpToDate) {
                     lastError = null;
                 }
@@ -341,7 +356,7 @@ public final class ReaderDriver implements AutoCloseable {
     private void handleStreamEnd(int linkIndex, ClientException error) {
         closeFailedLink(linkIndex, error);
         recordError(
-                linkIndex, error, error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED);
+                linkIndex, error, error.isMissingAtObserver() || (error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED));
     }
 
     private void closeFailedLink(int linkIndex, ClientException error) {

@@ -1,0 +1,68 @@
+package org.nauset.observer;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.Credentials;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.StoreSettings;
+import org.nauset.validator.config.NetworkConfig;
+import org.nauset.validator.config.StorageConfig;
+import org.nauset.validator.config.ThreadCounts;
+/**
+ * The content of observer.toml: the settings of a reader, the storage settings of a validator, and a few of its own.
+ *
+ * @param furtherReaders their keys are used at a validator that refuses the first
+ * @param stateDirectory keeps the epoch proofs and the {@link PromotionState}
+ * @param validatorConfigFile the validator that a promotion starts, or null if this observer is no standby
+ */
+public record ObserverConfig(Path file, Genesis genesis, ClientConfig reader, List<ClientConfig> furtherReaders, NetworkAddress clientListenAddress,
+        NetworkAddress metricsListenAddress, StorageConfig storage, ThreadCounts threadCounts, Path stateDirectory,
+        @Nullable Path validatorConfigFile) {
+
+    /** @throws ConfigException if a file is unreadable, or a key is unknown or invalid */
+    public static ObserverConfig read(Path path) {
+        ConfigFile file = ConfigFile.read(path);
+        ClientConfig reader = ClientConfig.read(file);
+        if (reader.observer() != null) {
+            throw file.createError("observer_address", "is for an observer's readers; an observer downloads from the validators");
+        }
+        ObserverConfig config = new ObserverConfig(
+                path,
+                GenesisFile.read(reader.genesisFile()),
+                reader,
+                file.getPathList("further_reader_files").stream().map(ClientConfig::read).toList(),
+                file.getAddress("client_listen_address"),
+                NetworkConfig.readMetricsAddress(file),
+                StorageConfig.read(file),
+                ThreadCounts.read(file, Runtime.getRuntime().availableProcessors()),
+                file.getPath("state_directory", "state").normalize(),
+                file.hasKey("validator_config_file") ? file.getPath("validator_config_file") : null);
+        if (config.stateDirectory.startsWith(config.storage.dataDirectory())) {
+            throw file.createError("state_directory", "would be lost with the data; expected a path outside data_directory");
+        }
+        file.rejectUnknownKeys();
+        return config;
+    }
+
+    public StoreSettings createStoreSettings() {
+        return storage.createSettings(genesis, reader.memberIndex());
+    }
+
+    /** The first one is the observer's identity. */
+    List<Credentials> readCredentials() {
+        return Stream.concat(Stream.of(reader), furtherReaders.stream())
+                .map(config -> config.readCredentials(CallerRole.READER))
+                .toList();
+    }
+
+    Path getProofDirectory() {
+        return stateDirectory.resolve("epochs");
+    }
+}

@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.cli.observer.ObserverCommand;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -18,6 +17,7 @@ import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.gateway.GatewayCommand;
 import org.nauset.cli.inbox.DisclosureCommand;
 import org.nauset.cli.inbox.InboxCommand;
+import org.nauset.cli.observer.ObserverCommand;
 import org.nauset.cli.reader.ReaderCommand;
 import org.nauset.cli.reconfigure.ReconfigureCommand;
 import org.nauset.cli.validator.ValidatorCommand;
@@ -59,7 +59,8 @@ public final class NausetCommand {
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
-        if (arguments.length == 0 || !List.of("validator", "observer", "gateway", "reader").contains(arguments[0])) {
+        if (arguments.length == 0
+                || !List.of("validator", "observer", "gateway", "reader").contains(arguments[0])) {
             // logback.xml reads this property. Only a service reports its normal operation.
             System.setProperty("nauset.log.default", "WARN");
         }

@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.validator.monitoring.HealthProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import org.nauset.client.ClusterClient;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.version.ProtocolRules;
+import org.nauset.validator.monitoring.HealthProbe;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The life of a consortium of four, as processes: ceremony, enrolment, a move with a new TLS key, and revocation. */
@@ -183,8 +183,8 @@ class ConsortiumProcessTest {
     private void waitUntilReady() throws InterruptedException {
         assertThat(ValidatorProcesses.waitUntil(
                         () -> validators.keySet().stream()
-                                .allMatch(index -> HealthProbe.isReady(
-                                        addresses.get(index).metricsAddress())),
+                                .allMatch(index ->
+                                        HealthProbe.isReady(addresses.get(index).metricsAddress())),
                         TIMEOUT))
                 .isTrue();
     }

@@ -40,7 +40,8 @@ public record ClientConfig(
         int maxInFlightInstructions,
         Path epochFile,
         @Nullable Path requestSecretFile,
-        @Nullable NetworkAddress proxyAddress, @Nullable ObserverEndpoint observer) {
+        @Nullable NetworkAddress proxyAddress,
+        @Nullable ObserverEndpoint observer) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -74,7 +75,8 @@ public record ClientConfig(
                         ? file.getPath("epoch_file")
                         : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"),
                 file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null,
-                file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null, ObserverEndpoint.read(file, readRole(file)));
+                file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null,
+                ObserverEndpoint.read(file, readRole(file)));
     }
 
     private static @Nullable CallerRole readRole(ConfigFile file) {

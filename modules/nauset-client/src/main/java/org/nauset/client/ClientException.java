@@ -1,12 +1,13 @@
 package org.nauset.client;
 
-import org.nauset.protocol.genesis.Member;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -15,9 +16,13 @@ public final class ClientException extends RuntimeException {
     private static final long serialVersionUID = 1L;
     private static final int MAX_REMOTE_MESSAGE_LENGTH = 300;
 
+    /** Applications conclude from these that no such entry exists, or that an inbox has ended. One observer cannot show that. */
+    private static final Set<ErrorCode> CLUSTER_WIDE_CODES =
+            Set.of(ErrorCode.NOT_FOUND, ErrorCode.PRUNED, ErrorCode.REVOKED);
+
     private final ApiError error;
     private final boolean isPrunedAtQuorum;
-    private final boolean isMissingAtObserver;
+    private final boolean isObserverClaim;
 
     public ClientException(ErrorCode code, String message) {
         this(ApiErrors.createError(code, message));
@@ -28,11 +33,11 @@ public final class ClientException extends RuntimeException {
         this(error, error.getCode() == ErrorCode.PRUNED, false);
     }
 
-    private ClientException(ApiError error, boolean isPrunedAtQuorum, boolean isMissingAtObserver) {
+    private ClientException(ApiError error, boolean isPrunedAtQuorum, boolean isObserverClaim) {
         super(error.getCode() + ": " + error.getMessage(), null, true, false);
         this.error = error;
         this.isPrunedAtQuorum = isPrunedAtQuorum;
-this.isMissingAtObserver = isMissingAtObserver;
+        this.isObserverClaim = isObserverClaim;
     }
 
     /** An UNAVAILABLE for which {@link #isPrunedAtQuorum} holds. */
@@ -45,12 +50,18 @@ this.isMissingAtObserver = isMissingAtObserver;
         String message = CharMatcher.inRange(' ', '~')
                 .negate()
                 .replaceFrom(Ascii.truncate(error.getMessage(), MAX_REMOTE_MESSAGE_LENGTH, "..."), '?');
-                boolean isObserver = validatorIndex == Member.OBSERVER_INDEX;
-        if (isObserver && (error.getCode() == ErrorCode.NOT_FOUND || error.getCode() == ErrorCode.PRUNED)) {
-            return new ClientException(ApiErrors.createError(ErrorCode.UNAVAILABLE,
-                "the observer lacks the data, and only the validators can show that it does not exist (observer: " + message + ")"), false, true);
+        boolean isObserver = validatorIndex == Member.OBSERVER_INDEX;
+        if (isObserver && CLUSTER_WIDE_CODES.contains(error.getCode())) {
+            return new ClientException(
+                    ApiErrors.createError(
+                            ErrorCode.UNAVAILABLE,
+                            "the observer answers %s, which only the validators can confirm: %s"
+                                    .formatted(error.getCode(), message)),
+                    false,
+                    true);
         }
-        return new ClientException(error.toBuilder().setMessage((isObserver ? "observer" : "validatorIndex=" + validatorIndex) + ": " + message)
+        return new ClientException(error.toBuilder()
+                .setMessage((isObserver ? "observer" : "validatorIndex=" + validatorIndex) + ": " + message)
                 .build());
     }
 
@@ -87,15 +98,15 @@ this.isMissingAtObserver = isMissingAtObserver;
         return isPrunedAtQuorum;
     }
 
-    /** True for an UNAVAILABLE whose cause is that the configured observer has deleted the data, or does not have it yet. */
-    public boolean isMissingAtObserver() {
-        return isMissingAtObserver;
+    /** True for an UNAVAILABLE whose cause is that the configured observer has answered NOT_FOUND, PRUNED or REVOKED. */
+    public boolean isObserverClaim() {
+        return isObserverClaim;
     }
 
     /** Returns the same error, with prefix before its message. */
     public ClientException withMessagePrefix(String prefix) {
         return new ClientException(
-                error.toBuilder().setMessage(prefix + error.getMessage()).build(), isPrunedAtQuorum, isMissingAtObserver);
+                error.toBuilder().setMessage(prefix + error.getMessage()).build(), isPrunedAtQuorum, isObserverClaim);
     }
 
     public boolean isRetryable() {

@@ -7,6 +7,7 @@ import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
+
 /**
  * The observer that a reader uses instead of the validators.
  *
@@ -24,7 +25,8 @@ public record ObserverEndpoint(NetworkAddress address, Bytes publicKey) {
             throw file.createError("observer_public_key", "is malformed; expected 64 hexadecimal digits");
         }
         if (role != CallerRole.READER) {
-            throw file.createError("observer_address", "needs role = \"reader\", because an observer accepts no submission");
+            throw file.createError(
+                    "observer_address", "needs role = \"reader\", because an observer accepts no submission");
         }
         for (String key : List.of("validator_addresses", "preferred_validators")) {
             if (file.hasKey(key)) {

@@ -15,6 +15,7 @@ import org.nauset.storage.StoreSettings;
 import org.nauset.validator.config.NetworkConfig;
 import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ThreadCounts;
+
 /**
  * The content of observer.toml: the settings of a reader, the storage settings of a validator, and a few of its own.
  *
@@ -22,8 +23,16 @@ import org.nauset.validator.config.ThreadCounts;
  * @param stateDirectory keeps the epoch proofs and the {@link PromotionState}
  * @param validatorConfigFile the validator that a promotion starts, or null if this observer is no standby
  */
-public record ObserverConfig(Path file, Genesis genesis, ClientConfig reader, List<ClientConfig> furtherReaders, NetworkAddress clientListenAddress,
-        NetworkAddress metricsListenAddress, StorageConfig storage, ThreadCounts threadCounts, Path stateDirectory,
+public record ObserverConfig(
+        Path file,
+        Genesis genesis,
+        ClientConfig reader,
+        List<ClientConfig> furtherReaders,
+        NetworkAddress clientListenAddress,
+        NetworkAddress metricsListenAddress,
+        StorageConfig storage,
+        ThreadCounts threadCounts,
+        Path stateDirectory,
         @Nullable Path validatorConfigFile) {
 
     /** @throws ConfigException if a file is unreadable, or a key is unknown or invalid */
@@ -31,13 +40,16 @@ public record ObserverConfig(Path file, Genesis genesis, ClientConfig reader, Li
         ConfigFile file = ConfigFile.read(path);
         ClientConfig reader = ClientConfig.read(file);
         if (reader.observer() != null) {
-            throw file.createError("observer_address", "is for an observer's readers; an observer downloads from the validators");
+            throw file.createError(
+                    "observer_address", "is for an observer's readers; an observer downloads from the validators");
         }
         ObserverConfig config = new ObserverConfig(
                 path,
                 GenesisFile.read(reader.genesisFile()),
                 reader,
-                file.getPathList("further_reader_files").stream().map(ClientConfig::read).toList(),
+                file.getPathList("further_reader_files").stream()
+                        .map(ClientConfig::read)
+                        .toList(),
                 file.getAddress("client_listen_address"),
                 NetworkConfig.readMetricsAddress(file),
                 StorageConfig.read(file),
@@ -45,7 +57,8 @@ public record ObserverConfig(Path file, Genesis genesis, ClientConfig reader, Li
                 file.getPath("state_directory", "state").normalize(),
                 file.hasKey("validator_config_file") ? file.getPath("validator_config_file") : null);
         if (config.stateDirectory.startsWith(config.storage.dataDirectory())) {
-            throw file.createError("state_directory", "would be lost with the data; expected a path outside data_directory");
+            throw file.createError(
+                    "state_directory", "would be lost with the data; expected a path outside data_directory");
         }
         file.rejectUnknownKeys();
         return config;

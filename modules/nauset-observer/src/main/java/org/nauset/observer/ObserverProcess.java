@@ -13,11 +13,12 @@ import org.nauset.validator.runtime.HeapPreToucher;
 import org.nauset.validator.runtime.Node;
 import org.nauset.validator.runtime.NodeFailedException;
 import org.nauset.validator.runtime.NodeProcess;
+import org.nauset.validator.runtime.Observer;
 import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.nauset.validator.runtime.Observer;
+
 /**
  * Runs an observer, or the validator that it has become, as its {@link PromotionState} says. It changes between them inside one
  * JVM, so a promotion needs no service manager, and finds the code compiled.
@@ -55,10 +56,19 @@ public final class ObserverProcess {
     /** Starts an observer inside this JVM, whatever its promotion state. The context must stay open until it is closed. */
     public static Observer startObserver(ObserverConfig config, ClientContext context, boolean isDemoted) {
         List<Credentials> readers = config.readCredentials();
-        ObserverSettings settings = new ObserverSettings(config.genesis(), config.reader().memberIndex(), readers.getFirst().getKey(),
-                config.getProofDirectory(), context.getEpochChain().getProofs(), config.clientListenAddress(), config.metricsListenAddress(),
-                config.storage(), config.threadCounts(), isDemoted);
-        return Observer.start(settings, (frameVerifier, onInput) -> new ValidatorLinks(context, readers, frameVerifier, onInput));
+        ObserverSettings settings = new ObserverSettings(
+                config.genesis(),
+                config.reader().memberIndex(),
+                readers.getFirst().getKey(),
+                config.getProofDirectory(),
+                context.getEpochChain().getProofs(),
+                config.clientListenAddress(),
+                config.metricsListenAddress(),
+                config.storage(),
+                config.threadCounts(),
+                isDemoted);
+        return Observer.start(
+                settings, (frameVerifier, onInput) -> new ValidatorLinks(context, readers, frameVerifier, onInput));
     }
 
     private void runNodes() {
@@ -81,7 +91,7 @@ public final class ObserverProcess {
     }
 
     private void runObserver() {
- standby = null;
+        standby = null;
         try (ClientContext context = ClientContext.open(config.reader());
                 Observer observer = startObserver(config, context, readState() != PromotionState.OBSERVER)) {
             waitUntil(observer, this::handleRequest);

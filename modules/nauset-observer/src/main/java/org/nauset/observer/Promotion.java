@@ -12,9 +12,8 @@ import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.validator.config.NetworkConfig;
 import org.nauset.validator.monitoring.HealthProbe;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import org.nauset.validator.monitoring.MonitoringServer.Health;
+
 /**
  * Asks a running {@link ObserverProcess} on this host to change its role, and waits for it. No check here is needed for safety: the
  * promoted validator has no signing record, so it recovers, and signs only while no other process with its keys does.
@@ -39,7 +38,9 @@ public final class Promotion {
         String obstacle = Standby.load(config).findKeyObstacle();
         if (obstacle == null) {
             Health health = HealthProbe.requestHealth(config.metricsListenAddress(), "/readyz");
-            obstacle = health == null ? describeSilence(config.metricsListenAddress()) : health.isHealthy() ? null : health.detail();
+            obstacle = health == null
+                    ? describeSilence(config.metricsListenAddress())
+                    : health.isHealthy() ? null : health.detail();
         }
         if (obstacle != null) {
             throw new PromotionException("the standby is not ready: " + obstacle);
@@ -65,7 +66,8 @@ public final class Promotion {
         NetworkAddress address = standby.validator().network().metricsListenAddress();
         waitUntilClear(() -> {
             if (readState() != PromotionState.VALIDATOR) {
-                throw new PromotionException("the promotion has failed or was reverted; the observer's log has the cause");
+                throw new PromotionException(
+                        "the promotion has failed or was reverted; the observer's log has the cause");
             }
             Health health = HealthProbe.requestHealth(address, keyObstacle == null ? "/readyz" : "/livez");
             return health == null ? describeSilence(address) : health.isHealthy() ? null : health.detail();
@@ -84,7 +86,10 @@ public final class Promotion {
         }
         Path validatorFile = config.validatorConfigFile();
         boolean isRunning = HealthProbe.requestHealth(config.metricsListenAddress(), "/livez") != null
-            || (validatorFile != null && HealthProbe.requestHealth(NetworkConfig.readMetricsAddress(ConfigFile.read(validatorFile)), "/livez") != null);
+                || (validatorFile != null
+                        && HealthProbe.requestHealth(
+                                        NetworkConfig.readMetricsAddress(ConfigFile.read(validatorFile)), "/livez")
+                                != null);
         PromotionState.DEMOTING.write(config.stateDirectory());
         if (isRunning) {
             waitUntilClear(() -> readState() == PromotionState.OBSERVER ? null : "the observer has not started yet");
@@ -95,21 +100,28 @@ public final class Promotion {
     private void checkObstacles(@Nullable String keyObstacle, boolean isForced) {
         Health health = HealthProbe.requestHealth(config.metricsListenAddress(), "/promotionz");
         if (health == null) {
-            throw new PromotionException(describeSilence(config.metricsListenAddress()) + "; start `nauset observer run` first");
+            throw new PromotionException(
+                    describeSilence(config.metricsListenAddress()) + "; start `nauset observer run` first");
         }
-        List<String> obstacles = Stream.of(keyObstacle, health.isHealthy() ? null : health.detail()).filter(Objects::nonNull).toList();
+        List<String> obstacles = Stream.of(keyObstacle, health.isHealthy() ? null : health.detail())
+                .filter(Objects::nonNull)
+                .toList();
         if (!isForced && !obstacles.isEmpty()) {
-            throw new PromotionException("nothing was changed: " + String.join("; ", obstacles) + ". Use --force to promote regardless");
+            throw new PromotionException(
+                    "nothing was changed: " + String.join("; ", obstacles) + ". Use --force to promote regardless");
         }
     }
 
     /** @param obstacleFinder returns null once the wait is over */
     private void waitUntilClear(Supplier<@Nullable String> obstacleFinder) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        for (String obstacle; (obstacle = obstacleFinder.get()) != null; Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL)) {
+        for (String obstacle;
+                (obstacle = obstacleFinder.get()) != null;
+                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new PromotionException("the request stays in effect, but is incomplete after timeoutSeconds=%s: %s"
-                    .formatted(timeout.toSeconds(), obstacle));
+                throw new PromotionException(
+                        "the request stays in effect, but is incomplete after timeoutSeconds=%s: %s"
+                                .formatted(timeout.toSeconds(), obstacle));
             }
         }
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
+
 /**
  * The role that an observer's process has or is asked to take. It is one word in a file, so it survives restarts.
  *

@@ -12,6 +12,7 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
+
 /**
  * The validator that an observer becomes.
  *
@@ -22,7 +23,8 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
     static Standby load(ObserverConfig config) {
         Path file = config.validatorConfigFile();
         if (file == null) {
-            throw new ConfigException(config.file(), "validator_config_file is not set, so this observer is no standby");
+            throw new ConfigException(
+                    config.file(), "validator_config_file is not set, so this observer is no standby");
         }
         EpochChain epochs = readEpochs(config);
         ValidatorConfig validator = ValidatorConfig.read(file, epochs.getProofs());
@@ -30,35 +32,48 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
             throw new ConfigException(file, "genesis_file differs from that of " + config.file());
         }
         if (validator.validatorIndex() != config.reader().memberIndex()) {
-            throw new ConfigException(file, "validator_index=%s; expected the observer's member_index=%s"
-                .formatted(validator.validatorIndex(), config.reader().memberIndex()));
+            throw new ConfigException(
+                    file,
+                    "validator_index=%s; expected the observer's member_index=%s"
+                            .formatted(
+                                    validator.validatorIndex(), config.reader().memberIndex()));
         }
         // Another directory could hold a stale signing record, and another retention would delete the history.
         if (!validator.storage().equals(config.storage())) {
-            throw new ConfigException(file, "expected data_directory=%s and all other storage settings of %s"
-                .formatted(config.storage().dataDirectory(), config.file()));
+            throw new ConfigException(
+                    file,
+                    "expected data_directory=%s and all other storage settings of %s"
+                            .formatted(config.storage().dataDirectory(), config.file()));
         }
         return new Standby(validator, epochs.getNewest());
     }
 
     /** Returns why the validator could not vote, or null. */
-    @Nullable String findKeyObstacle() {
+    @Nullable
+    String findKeyObstacle() {
         int memberIndex = validator.validatorIndex();
         if (newestEpoch.committee().findRecipient(memberIndex) == null) {
             return "member_index=%s is removed or absent in epoch=%s".formatted(memberIndex, newestEpoch.getNumber());
         }
         ValidatorCredentials credentials = validator.credentials();
-        EpochSecrets secrets = new EpochSecrets(new DirectorySecretStore(credentials.epochKeyDirectory()), new NativeSignatureSchemes(),
-            credentials.validatorKey(), credentials.genesisShares());
+        EpochSecrets secrets = new EpochSecrets(
+                new DirectorySecretStore(credentials.epochKeyDirectory()),
+                new NativeSignatureSchemes(),
+                credentials.validatorKey(),
+                credentials.genesisShares());
         return secrets.findKeys(newestEpoch, memberIndex) != null
                 ? null
                 : "the validator key or the shares of epoch=%s are not here; copy the first site's epoch_key_directory to %s"
-                    .formatted(newestEpoch.getNumber(), credentials.epochKeyDirectory());
+                        .formatted(newestEpoch.getNumber(), credentials.epochKeyDirectory());
     }
 
     private static EpochChain readEpochs(ObserverConfig config) {
         try {
-            return new StoredProofs(config.genesis(), new DirectorySecretStore(config.getProofDirectory()), new NativeSignatureSchemes()).getChain();
+            return new StoredProofs(
+                            config.genesis(),
+                            new DirectorySecretStore(config.getProofDirectory()),
+                            new NativeSignatureSchemes())
+                    .getChain();
         } catch (MalformedException exception) {
             throw new ConfigException(config.getProofDirectory(), String.valueOf(exception.getMessage()), exception);
         }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.observer.SyncStream;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
@@ -23,7 +24,7 @@ import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.nauset.client.observer.SyncStream;
+
 /**
  * The stream to one validator, which it opens again after a failure. Only the getters are thread-safe; the other methods belong
  * to the event loop. At most one received message waits for the consensus thread.
@@ -45,8 +46,12 @@ final class ValidatorLink implements SyncStream.Listener {
     private static final int MAX_UNREQUESTED_FRAME_BYTES = 16 << 10;
 
     /** What all links share. */
-    record Ports(ClientContext context, EventLoop eventLoop, List<Credentials> readers, Function<Bytes, VerifiedMessage> frameVerifier,
-        Consumer<Input> inputHandler) {}
+    record Ports(
+            ClientContext context,
+            EventLoop eventLoop,
+            List<Credentials> readers,
+            Function<Bytes, VerifiedMessage> frameVerifier,
+            Consumer<Input> inputHandler) {}
 
     /** @param onDelivered must run once the consensus thread has taken the message */
     record Input(int memberIndex, VerifiedMessage message, boolean isNewConnection, Runnable onDelivered) {}
@@ -88,13 +93,15 @@ final class ValidatorLink implements SyncStream.Listener {
     }
 
     /** Null while connected, and before the first failure. */
-    @Nullable ClientException getLastError() {
+    @Nullable
+    ClientException getLastError() {
         return lastError;
     }
 
     /** @param current the member in the newest epoch */
     void runStep(Member current) {
-        if (!current.validatorPublicKey().equals(member.validatorPublicKey()) || !current.clientAddress().equals(member.clientAddress())) {
+        if (!current.validatorPublicKey().equals(member.validatorPublicKey())
+                || !current.clientAddress().equals(member.clientAddress())) {
             member = current;
             closeStream();
             deadlineMillis = Long.MIN_VALUE;
@@ -103,11 +110,14 @@ final class ValidatorLink implements SyncStream.Listener {
             return;
         }
         if (stream != null) {
-            handleEnd(new ClientException(ErrorCode.UNAVAILABLE,
-                "validatorIndex=%s has sent nothing for timeoutMillis=%s".formatted(member.memberIndex(), SILENCE_TIMEOUT_MILLIS)));
+            handleEnd(new ClientException(
+                    ErrorCode.UNAVAILABLE,
+                    "validatorIndex=%s has sent nothing for timeoutMillis=%s"
+                            .formatted(member.memberIndex(), SILENCE_TIMEOUT_MILLIS)));
         } else {
             deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
-            stream = new SyncStream(ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
+            stream = new SyncStream(
+                    ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
         }
     }
 
@@ -152,7 +162,9 @@ final class ValidatorLink implements SyncStream.Listener {
             }
             case StoredHeights _ -> {}
             case BlockReply _, SnapshotReply _ when openRequestCount > 0 -> openRequestCount--;
-            default -> throw new MalformedException("messageType=" + verified.getMessage().getType() + " was not requested");
+            default ->
+                throw new MalformedException(
+                        "messageType=" + verified.getMessage().getType() + " was not requested");
         }
         boolean isNewConnection = !isConnected;
         if (isNewConnection) {
@@ -161,7 +173,12 @@ final class ValidatorLink implements SyncStream.Listener {
             retryDelayMillis = MIN_RETRY_MILLIS;
         }
         hasWaitingInput = true;
-        ports.inputHandler().accept(new Input(member.memberIndex(), verified, isNewConnection, () -> ports.eventLoop().execute(() -> resumeStream(source))));
+        ports.inputHandler()
+                .accept(new Input(
+                        member.memberIndex(),
+                        verified,
+                        isNewConnection,
+                        () -> ports.eventLoop().execute(() -> resumeStream(source))));
     }
 
     /** One validator's refusal may be a lie, so it changes the key only on this link. */

@@ -29,6 +29,7 @@ import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.peer.ObserverTransport;
 import org.nauset.validator.peer.PeerInputHandler;
+
 /**
  * An observer's links to the validators of the newest epoch that its client context has verified. That context fetches the epoch
  * proofs, which it needs for TLS, so this class answers the core's requests for proofs itself.
@@ -49,7 +50,11 @@ final class ValidatorLinks implements ObserverTransport {
     private volatile boolean isClosed;
 
     /** @param readers in order of preference */
-    ValidatorLinks(ClientContext context, List<Credentials> readers, Function<Bytes, VerifiedMessage> frameVerifier, Runnable onInput) {
+    ValidatorLinks(
+            ClientContext context,
+            List<Credentials> readers,
+            Function<Bytes, VerifiedMessage> frameVerifier,
+            Runnable onInput) {
         this.onInput = onInput;
         ports = new ValidatorLink.Ports(context, context.selectEventLoop(), readers, frameVerifier, this::addInput);
     }
@@ -62,7 +67,9 @@ final class ValidatorLinks implements ObserverTransport {
     @Override
     public void close() {
         isClosed = true;
-        ports.eventLoop().submit(() -> links.values().forEach(ValidatorLink::closeStream)).awaitUninterruptibly();
+        ports.eventLoop()
+                .submit(() -> links.values().forEach(ValidatorLink::closeStream))
+                .awaitUninterruptibly();
     }
 
     /** Drops everything but requests, because validators take nothing else from an observer. */
@@ -93,7 +100,9 @@ final class ValidatorLinks implements ObserverTransport {
     public void pollInputs(PeerInputHandler handler, int maxLiveMessageCount, int maxBulkMessageCount) {
         int bulkCount = 0;
         ValidatorLink.Input input;
-        for (int count = 0; count < maxLiveMessageCount && bulkCount < maxBulkMessageCount && (input = inputs.poll()) != null; count++) {
+        for (int count = 0;
+                count < maxLiveMessageCount && bulkCount < maxBulkMessageCount && (input = inputs.poll()) != null;
+                count++) {
             bulkCount += input.message().getMessage().getType().isBulk() ? 1 : 0;
             if (input.isNewConnection()) {
                 handler.handlePeerConnected(input.memberIndex());
@@ -117,20 +126,28 @@ final class ValidatorLinks implements ObserverTransport {
 
     @Override
     public String describeLinks() {
-        List<ClientException> errors = links.values().stream().flatMap(link -> Stream.ofNullable(link.getLastError())).toList();
+        List<ClientException> errors = links.values().stream()
+                .flatMap(link -> Stream.ofNullable(link.getLastError()))
+                .toList();
         List<ErrorCode> codes = errors.stream().map(ClientException::getCode).toList();
-        return "connectedCount=%s of validatorCount=%s%s".formatted(
-                links.values().stream().filter(ValidatorLink::isConnected).count(),
-                links.size(),
-                errors.stream()
-                        .max(Comparator.comparingInt(error -> Collections.frequency(codes, error.getCode())))
-                        .map(error -> " (" + error.getMessage() + ")")
-                        .orElse(""));
+        return "connectedCount=%s of validatorCount=%s%s"
+                .formatted(
+                        links.values().stream()
+                                .filter(ValidatorLink::isConnected)
+                                .count(),
+                        links.size(),
+                        errors.stream()
+                                .max(Comparator.comparingInt(error -> Collections.frequency(codes, error.getCode())))
+                                .map(error -> " (" + error.getMessage() + ")")
+                                .orElse(""));
     }
 
     @Override
     public long getReceivedBytes() {
-        return removedLinkBytes + links.values().stream().mapToLong(ValidatorLink::getReceivedBytes).sum();
+        return removedLinkBytes
+                + links.values().stream()
+                        .mapToLong(ValidatorLink::getReceivedBytes)
+                        .sum();
     }
 
     @Override
@@ -156,7 +173,8 @@ final class ValidatorLinks implements ObserverTransport {
 
     @Override
     public void mutePeer(int memberIndex, Bytes refusalFrame) {
-        throw new IllegalStateException("an observer receives no units, so it cannot prove a fork of memberIndex=" + memberIndex);
+        throw new IllegalStateException(
+                "an observer receives no units, so it cannot prove a fork of memberIndex=" + memberIndex);
     }
 
     @Override
@@ -179,7 +197,8 @@ final class ValidatorLinks implements ObserverTransport {
             }
         });
         for (Member member : committee.listRecipients()) {
-            links.computeIfAbsent(member.memberIndex(), _ -> new ValidatorLink(member, ports)).runStep(member);
+            links.computeIfAbsent(member.memberIndex(), _ -> new ValidatorLink(member, ports))
+                    .runStep(member);
         }
     }
 

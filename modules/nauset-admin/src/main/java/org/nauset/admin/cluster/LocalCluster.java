@@ -1,6 +1,5 @@
 package org.nauset.admin.cluster;
 
-import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -21,6 +20,7 @@ import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.validator.monitoring.HealthProbe;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The validators of a test cluster whose peer address belongs to this machine. */

@@ -1,10 +1,10 @@
 package org.nauset.admin.cluster;
 
-import java.util.List;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -36,20 +36,23 @@ public final class TestClusterWriter {
     private TestClusterWriter(TestClusterOptions options, List<ValidatorAddresses> observerAddresses) {
         SecureRandom random = new SecureRandom();
         observers = IntStream.range(0, observerAddresses.size())
-            .mapToObj(index -> TestObserver.generate(index % options.addresses().size(), observerAddresses.get(index), random))
-            .toList();
+                .mapToObj(index ->
+                        TestObserver.generate(index % options.addresses().size(), observerAddresses.get(index), random))
+                .toList();
         this.options = options;
         this.layout = new ClusterLayout(options.directory());
         this.cluster = DealtCluster.dealCluster(
-                System.currentTimeMillis(),
-                options.parameters(),
-                options.addresses().stream()
-                        .map(addresses -> addresses.peerAddress().toString())
-                        .toList(),
-                options.addresses().stream()
-                        .map(addresses -> addresses.clientAddress().toString())
-                        .toList(),
-                options.gatewayMembers(), random).withFurtherClients(observers.stream().flatMap(TestObserver::streamClients));
+                        System.currentTimeMillis(),
+                        options.parameters(),
+                        options.addresses().stream()
+                                .map(addresses -> addresses.peerAddress().toString())
+                                .toList(),
+                        options.addresses().stream()
+                                .map(addresses -> addresses.clientAddress().toString())
+                                .toList(),
+                        options.gatewayMembers(),
+                        random)
+                .withFurtherClients(observers.stream().flatMap(TestObserver::streamClients));
     }
 
     /**
@@ -85,7 +88,8 @@ public final class TestClusterWriter {
                         layout.getGatewayKeyFile(gatewayIndex),
                         gatewayIndex));
         writeClient(layout.getReaderConfigFile(), layout.getReaderKeyFile(), cluster.getGatewayCount());
-        IntStream.range(0, observers.size()).forEach(index -> observers.get(index).writeFiles(layout, index));
+        IntStream.range(0, observers.size())
+                .forEach(index -> observers.get(index).writeFiles(layout, index));
         return cluster;
     }
 

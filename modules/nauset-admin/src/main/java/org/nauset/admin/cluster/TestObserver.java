@@ -20,15 +20,18 @@ import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.DealtCluster;
+
 /** An observer of a test cluster. It is its member's standby, and has one reader of that member. */
 record TestObserver(int memberIndex, ValidatorAddresses addresses, Bytes observerSeed, Bytes readerSeed) {
     static TestObserver generate(int memberIndex, ValidatorAddresses addresses, SecureRandom random) {
-        return new TestObserver(memberIndex, addresses, DealtCluster.generateSeed(random), DealtCluster.generateSeed(random));
+        return new TestObserver(
+                memberIndex, addresses, DealtCluster.generateSeed(random), DealtCluster.generateSeed(random));
     }
 
     /** For the genesis. */
     Stream<ClientIdentity> streamClients() {
-        return Stream.of(observerSeed, readerSeed).map(seed -> new ClientIdentity(ClientRole.READER, memberIndex, DealtCluster.derivePublicKey(seed)));
+        return Stream.of(observerSeed, readerSeed)
+                .map(seed -> new ClientIdentity(ClientRole.READER, memberIndex, DealtCluster.derivePublicKey(seed)));
     }
 
     /** The member's validator files must exist, because the standby gets a copy of its keys. */
@@ -51,21 +54,28 @@ record TestObserver(int memberIndex, ValidatorAddresses addresses, Bytes observe
 
         Map<String, Object> reader = new LinkedHashMap<>();
         reader.put("observer_address", addresses.clientAddress());
-        reader.put("observer_public_key", DealtCluster.derivePublicKey(observerSeed).toHex());
+        reader.put(
+                "observer_public_key",
+                DealtCluster.derivePublicKey(observerSeed).toHex());
         writeReader(layout, directory, "reader", readerSeed, reader);
     }
 
-    private void writeReader(ClusterLayout layout, Path directory, String name, Bytes seed, Map<String, Object> extraSettings) {
+    private void writeReader(
+            ClusterLayout layout, Path directory, String name, Bytes seed, Map<String, Object> extraSettings) {
         Path configFile = directory.resolve(name + ".toml");
         Path keyFile = directory.resolve(name + ".key");
         SecretKeyFile.write(keyFile, seed.toByteArray());
-        TextFiles.writeText(configFile,
-            ClientFiles.formatConfig(configFile, layout.getGenesisFile(), memberIndex, keyFile, CallerRole.READER) + ConfigFile.formatSettings(extraSettings));
+        TextFiles.writeText(
+                configFile,
+                ClientFiles.formatConfig(configFile, layout.getGenesisFile(), memberIndex, keyFile, CallerRole.READER)
+                        + ConfigFile.formatSettings(extraSettings));
     }
 
     /** A machine often resolves its own name to a loopback address, or sits behind address translation. */
     private static NetworkAddress getListenAddress(NetworkAddress address) {
-        return address.host().equals(ValidatorAddresses.LOOPBACK_HOST) ? address : new NetworkAddress("0.0.0.0", address.port());
+        return address.host().equals(ValidatorAddresses.LOOPBACK_HOST)
+                ? address
+                : new NetworkAddress("0.0.0.0", address.port());
     }
 
     private static void copyKeys(Path sourceDirectory, Path targetDirectory) {
@@ -78,6 +88,4 @@ record TestObserver(int memberIndex, ValidatorAddresses addresses, Bytes observe
             throw new ConfigException(targetDirectory, exception);
         }
     }
-
-
 }

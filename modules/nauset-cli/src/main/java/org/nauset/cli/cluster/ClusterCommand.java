@@ -1,6 +1,5 @@
 package org.nauset.cli.cluster;
 
-import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import org.nauset.cli.StandardOutput;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.validator.monitoring.HealthProbe;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,8 +46,15 @@ public final class ClusterCommand {
                             paramLabel = "G",
                             description = "Gateway g belongs to member g mod N.")
                     int gatewayCount,
-            @Option(names = "--observers", defaultValue = "0", paramLabel = "O", description = "Observer i is the standby of member i mod N, with the host and ports of a validator N + i. Default: 0.") int observerCount,
-            @Option(names = "--base-port",
+            @Option(
+                            names = "--observers",
+                            defaultValue = "0",
+                            paramLabel = "O",
+                            description =
+                                    "Observer i is the standby of member i mod N, with the host and ports of a validator N + i. Default: 0.")
+                    int observerCount,
+            @Option(
+                            names = "--base-port",
                             defaultValue = "7100",
                             paramLabel = "P",
                             description =
@@ -63,16 +70,20 @@ public final class ClusterCommand {
                 (long) ProtocolParameters.createDefaults(validatorCount).maxGatewaysPerMember() * validatorCount;
         UsageException.checkOptionRange("gateway_count", gatewayCount, 0, Math.min(gatewayLimit, MAX_GATEWAY_COUNT));
         // The test cluster has one reader, and each observer adds two.
-        int maxObserversPerMember = (ProtocolParameters.createDefaults(validatorCount).maxReadersPerMember() - 1) / 2;
-        UsageException.checkOptionRange("observer_count", observerCount, 0, (long) maxObserversPerMember * validatorCount);
+        int maxObserversPerMember =
+                (ProtocolParameters.createDefaults(validatorCount).maxReadersPerMember() - 1) / 2;
+        UsageException.checkOptionRange(
+                "observer_count", observerCount, 0, (long) maxObserversPerMember * validatorCount);
         List<String> hosts = hostsFile == null ? List.of(ValidatorAddresses.LOOPBACK_HOST) : HostsFile.read(hostsFile);
-        List<ValidatorAddresses> allAddresses = ValidatorAddresses.assignAddresses(validatorCount + observerCount, hosts, basePort);
-List<ValidatorAddresses> addresses = allAddresses.subList(0, validatorCount);
+        List<ValidatorAddresses> allAddresses =
+                ValidatorAddresses.assignAddresses(validatorCount + observerCount, hosts, basePort);
+        List<ValidatorAddresses> addresses = allAddresses.subList(0, validatorCount);
         TestClusterOptions options = TestClusterOptions.createDefaults(option.directory, addresses, gatewayCount);
         if (hostsFile != null) {
             options = options.withValidatorSettings(index -> createWildcardListenSettings(addresses.get(index)));
         }
-        DealtCluster cluster = TestClusterWriter.writeCluster(options, allAddresses.subList(validatorCount, allAddresses.size()));
+        DealtCluster cluster =
+                TestClusterWriter.writeCluster(options, allAddresses.subList(validatorCount, allAddresses.size()));
         System.err.printf(
                 "Wrote a test cluster of %d validators and %d gateways to %s.%n",
                 validatorCount, gatewayCount, option.directory);

@@ -1,8 +1,5 @@
 package org.nauset.cli.observer;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import java.time.Duration;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
@@ -10,13 +7,21 @@ import org.nauset.observer.ObserverConfig;
 import org.nauset.observer.ObserverProcess;
 import org.nauset.observer.Promotion;
 import org.nauset.validator.runtime.LibraryPreloader;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** {@code nauset observer}. */
 @Command(name = "observer", description = "Runs a node that follows and serves the order without voting.")
 public final class ObserverCommand {
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
     static final class TimeoutOption {
-        @Option(names = "--timeout-seconds", defaultValue = "60", paramLabel = "S", description = "The limit of the wait. Default: 60.")
+        @Option(
+                names = "--timeout-seconds",
+                defaultValue = "60",
+                paramLabel = "S",
+                description = "The limit of the wait. Default: 60.")
         int seconds;
 
         Promotion createPromotion(ConfigOption configOption) {
@@ -25,23 +30,35 @@ public final class ObserverCommand {
         }
     }
 
-    @Command(name = "run", description = "Runs one observer, or the validator that it has become, until SIGTERM or SIGINT.")
+    @Command(
+            name = "run",
+            description = "Runs one observer, or the validator that it has become, until SIGTERM or SIGINT.")
     int runObserver(@Mixin ConfigOption configOption) {
         LibraryPreloader.startPreloading();
         return ObserverProcess.run(ObserverConfig.read(configOption.getFile()));
     }
 
-    @Command(name = "check-standby", description = "Fails unless the running observer keeps up, and has its validator's current keys.")
+    @Command(
+            name = "check-standby",
+            description = "Fails unless the running observer keeps up, and has its validator's current keys.")
     void checkStandby(@Mixin ConfigOption configOption) {
         new Promotion(ObserverConfig.read(configOption.getFile()), Duration.ZERO).checkStandby();
         System.err.println("The standby is ready for a promotion.");
     }
 
-    @Command(name = "promote", description = "Makes the running observer its member's validator, and waits until that signs.")
-    void promoteObserver(@Mixin ConfigOption configOption, @Mixin TimeoutOption timeout,
-            @Option(names = "--force", description = "Also if the first site is running, or the current shares are missing.") boolean isForced) {
+    @Command(
+            name = "promote",
+            description = "Makes the running observer its member's validator, and waits until that signs.")
+    void promoteObserver(
+            @Mixin ConfigOption configOption,
+            @Mixin TimeoutOption timeout,
+            @Option(
+                            names = "--force",
+                            description = "Also if the first site is running, or the current shares are missing.")
+                    boolean isForced) {
         String obstacle = timeout.createPromotion(configOption).promoteObserver(isForced);
-        System.err.println(obstacle == null ? "The validator is ready." : "The validator runs, but does not vote: " + obstacle);
+        System.err.println(
+                obstacle == null ? "The validator is ready." : "The validator runs, but does not vote: " + obstacle);
     }
 
     @Command(name = "demote", description = "Makes a promoted validator an observer again.")

@@ -10,9 +10,10 @@ import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.grpc.NausetObserverGrpc;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.protocol.grpc.SyncRequest;
-import org.nauset.protocol.grpc.NausetObserverGrpc;
+
 /** One Synchronize call, over a connection of its own. Its methods and callbacks belong to one event loop. */
 public final class SyncStream implements AutoCloseable {
     /** No method is called after the stream has ended or been closed. */
@@ -42,7 +43,12 @@ public final class SyncStream implements AutoCloseable {
     private int receivedBytes;
     private boolean isClosed;
 
-    public SyncStream(ClientContext context, Credentials credentials, int validatorIndex, EventLoop eventLoop, Listener listener) {
+    public SyncStream(
+            ClientContext context,
+            Credentials credentials,
+            int validatorIndex,
+            EventLoop eventLoop,
+            Listener listener) {
         this.listener = listener;
         connection = context.openConnection(credentials, validatorIndex, eventLoop);
         call = connection.startStream(NausetObserverGrpc.getSynchronizeMethod(), this::handleChunk, this::endStream);
@@ -51,7 +57,9 @@ public final class SyncStream implements AutoCloseable {
     /** Drops the request if the validator has stopped reading. */
     public void sendRequest(Bytes request) {
         if (!isClosed && call.isReady()) {
-            call.sendMessage(SyncRequest.newBuilder().setFrame(ApiMessages.toByteString(request)).build());
+            call.sendMessage(SyncRequest.newBuilder()
+                    .setFrame(ApiMessages.toByteString(request))
+                    .build());
         }
     }
 
@@ -74,11 +82,14 @@ public final class SyncStream implements AutoCloseable {
 
     private void handleChunk(SyncChunk chunk) {
         try {
-            int chunkBytes = (int) MalformedException.checkRange("chunkBytes", chunk.getContent().size(), 1, Integer.MAX_VALUE);
+            int chunkBytes = (int) MalformedException.checkRange(
+                    "chunkBytes", chunk.getContent().size(), 1, Integer.MAX_VALUE);
             long frameBytes = (long) receivedBytes + chunkBytes + Integer.toUnsignedLong(chunk.getRemainingBytes());
             byte[] content = frame != null
                     ? frame
-                    : new byte[(int) MalformedException.checkRange("frameBytes", frameBytes, 1, listener.getMaxFrameBytes())];
+                    : new byte
+                            [(int) MalformedException.checkRange(
+                                    "frameBytes", frameBytes, 1, listener.getMaxFrameBytes())];
             MalformedException.checkRange("frameBytes", frameBytes, content.length, content.length);
             chunk.getContent().copyTo(content, receivedBytes);
             listener.handleProgress(chunkBytes);

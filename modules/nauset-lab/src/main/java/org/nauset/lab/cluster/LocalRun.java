@@ -1,6 +1,5 @@
 package org.nauset.lab.cluster;
 
-import org.nauset.validator.monitoring.HealthProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,6 +33,7 @@ import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.simulator.scenario.FaultClock;
 import org.nauset.simulator.scenario.Scenario;
+import org.nauset.validator.monitoring.HealthProbe;
 import org.nauset.validator.peer.LoopbackPorts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -153,7 +153,9 @@ public final class ConfigFile {
 
     /** Returns an array of paths as {@link #getPath} resolves them, or an empty list if the key is absent. */
     public List<Path> getPathList(String key) {
-        List<?> elements = hasKey(key) ? getValue(key, TomlArray.class, "an array of paths").toList() : List.of();
+        List<?> elements = hasKey(key)
+                ? getValue(key, TomlArray.class, "an array of paths").toList()
+                : List.of();
         if (!elements.stream().allMatch(String.class::isInstance)) {
             throw createError(key, "has an element of the wrong type; expected an array of paths");
         }

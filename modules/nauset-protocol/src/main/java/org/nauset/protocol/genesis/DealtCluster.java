@@ -90,7 +90,11 @@ public record DealtCluster(Genesis genesis, List<MemberSecrets> memberSecrets, L
 
     /** The same keys, in a cluster whose genesis also enrols clients. Their seeds are not in clientSeeds. */
     public DealtCluster withFurtherClients(Stream<ClientIdentity> clients) {
-        return new DealtCluster(genesis.withInitialClients(Stream.concat(genesis.initialClients().stream(), clients).toList()), memberSecrets, clientSeeds);
+        return new DealtCluster(
+                genesis.withInitialClients(Stream.concat(genesis.initialClients().stream(), clients)
+                        .toList()),
+                memberSecrets,
+                clientSeeds);
     }
 
     public int getGatewayCount() {

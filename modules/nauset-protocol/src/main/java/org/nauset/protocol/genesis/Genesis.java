@@ -76,7 +76,15 @@ public record Genesis(
     }
 
     public Genesis withInitialClients(List<ClientIdentity> clients) {
-        return new Genesis(protocolVersion, timestampMillis, hasDealerKeys, parameters, members, beaconPublicKey, checkpointPublicKey, clients);
+        return new Genesis(
+                protocolVersion,
+                timestampMillis,
+                hasDealerKeys,
+                parameters,
+                members,
+                beaconPublicKey,
+                checkpointPublicKey,
+                clients);
     }
 
     /** Format 1 has no protocol version, and means version 1. Each genesis has exactly one format, and so one ID. */

@@ -1,6 +1,5 @@
 package org.nauset.protocol.tls;
 
-import org.nauset.protocol.genesis.Member;
 import java.net.Socket;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -11,6 +10,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.genesis.Member;
 
 /**
  * Trusts only a certificate whose public key a validator of this cluster has endorsed. The TLS handshake proves
@@ -59,8 +59,8 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
         Endorsement endorsement = Endorsement.readFrom(certificate);
         int validatorIndex = endorsement.validatorIndex();
         if (expectedIndex != ANY_VALIDATOR && validatorIndex != expectedIndex) {
-            throw new CertificateException(
-                    "the certificate has validatorIndex=%s; expected %s".formatted(describeIndex(validatorIndex), describeIndex(expectedIndex)));
+            throw new CertificateException("the certificate has validatorIndex=%s; expected %s"
+                    .formatted(describeIndex(validatorIndex), describeIndex(expectedIndex)));
         }
         List<Bytes> publicKeys = validatorKeys.apply(validatorIndex);
         if (publicKeys.isEmpty()) {
@@ -73,7 +73,8 @@ public final class ValidatorTrustManager extends X509ExtendedTrustManager {
             }
         }
         if (validatorIndex == Member.OBSERVER_INDEX) {
-            throw new CertificateException("the certificate is not endorsed by observer_public_key for clusterId=" + context.clusterId());
+            throw new CertificateException(
+                    "the certificate is not endorsed by observer_public_key for clusterId=" + context.clusterId());
         }
         // Clients truncate the message after 300 characters.
         throw new CertificateException(

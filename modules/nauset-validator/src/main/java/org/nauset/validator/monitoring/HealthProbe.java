@@ -2,12 +2,13 @@ package org.nauset.validator.monitoring;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.NetworkAddress;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
+
 /** Queries a health check of a {@link MonitoringServer}. */
 public final class HealthProbe {
     private static final int TIMEOUT_MILLIS = 2_000;

@@ -2,7 +2,6 @@ package org.nauset.validator.runtime;
 
 import java.util.Optional;
 import java.util.function.Function;
-import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.config.SoftwareVersion;
 import org.slf4j.Logger;

@@ -1,8 +1,5 @@
 package org.nauset.client.internal.epoch;
 
-import org.nauset.client.ObserverEndpoint;
-import org.nauset.client.internal.transport.ServerIdentity;
-import org.nauset.protocol.api.CallerRole;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,9 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.Credentials;
+import org.nauset.client.ObserverEndpoint;
 import org.nauset.client.internal.routing.ValidatorDirectory;
 import org.nauset.client.internal.transport.ClientRuntime;
+import org.nauset.client.internal.transport.ServerIdentity;
 import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
@@ -55,13 +55,18 @@ public final class EpochFollower {
 
     /** @param maxDelay of a fetch after a successful call. It spreads the load of clients that learn of an epoch together. */
     public EpochFollower(
-            ClientRuntime runtime, EpochStore store, List<Integer> preferredValidators, @Nullable ObserverEndpoint observer, Duration maxDelay) {
- this.observer = observer;
+            ClientRuntime runtime,
+            EpochStore store,
+            List<Integer> preferredValidators,
+            @Nullable ObserverEndpoint observer,
+            Duration maxDelay) {
+        this.observer = observer;
         this.runtime = runtime;
         this.store = store;
         this.preferredValidators = preferredValidators;
         maxDelayMillis = maxDelay.toMillis();
-        directory = new ValidatorDirectory(store.getChain().getNewest().committee(), preferredValidators, observer != null);
+        directory =
+                new ValidatorDirectory(store.getChain().getNewest().committee(), preferredValidators, observer != null);
     }
 
     /** The copy shares the verified epochs, and has fetches of its own. */
@@ -111,8 +116,9 @@ public final class EpochFollower {
         if (observer != null) {
             credentials.checkRole(CallerRole.READER);
             if (validatorIndex != Member.OBSERVER_INDEX) {
-                throw new ConfigException("this call needs validatorIndex=%s, but the configuration uses only observer_address=%s"
-                    .formatted(validatorIndex, observer.address()));
+                throw new ConfigException(
+                        "this call needs validatorIndex=%s, but the configuration uses only observer_address=%s"
+                                .formatted(validatorIndex, observer.address()));
             }
             return new ServerIdentity(validatorIndex, observer.address().toString(), observer.publicKey());
         }

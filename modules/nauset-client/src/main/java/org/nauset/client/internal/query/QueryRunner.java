@@ -116,7 +116,10 @@ public final class QueryRunner {
             if (result != null
                     || computeRemainingTime().isNegative()
                     || Thread.currentThread().isInterrupted()) {
-                throw query.createFailure(context.addRoute(failureMessage.get() + (directory.usesObserver() ? "; this reader uses only an observer, which counts towards no quorum" : "")));
+                throw query.createFailure(context.addRoute(failureMessage.get()
+                        + (directory.usesObserver()
+                                ? "; this reader uses only an observer, which counts towards no quorum"
+                                : "")));
             }
             transport.deliverReply(query, Math.min(query.runStep() - getMillis(), MAX_WAIT_MILLIS));
         }
@@ -173,7 +176,7 @@ public final class QueryRunner {
             try {
                 query.recordReply(validatorIndex, ClientException.joinCall(reply.result()));
             } catch (ClientException error) {
-                if (directory.usesObserver() && (error.getCode() != ErrorCode.UNAVAILABLE || error.isMissingAtObserver())) {
+                if (directory.usesObserver() && (error.getCode() != ErrorCode.UNAVAILABLE || error.isObserverClaim())) {
                     throw error;
                 }
                 abortRequest(validatorIndex);

@@ -40,7 +40,6 @@ import org.nauset.protocol.api.VersionMetadata;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
-import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;

@@ -2,6 +2,7 @@ package org.nauset.client.internal.transport;
 
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Member;
+
 /**
  * A validator or an observer, as a client connects to it.
  *

@@ -1,9 +1,8 @@
 package org.nauset.client.reader.internal;
 
-import java.time.Instant;
-import org.nauset.protocol.genesis.Member;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,12 +165,15 @@ public final class ReaderDriver implements AutoCloseable {
         if (error != null || !hasTimedOut || isUpToDate) {
             return error;
         }
-                if (isObserverBehind() && !tip.equals(Tip.NONE)) {
-            return new ClientException(ErrorCode.UNAVAILABLE,
-                "the observer's newest block has time=%s, so the observer is behind or cut off, the cluster has paused, or this host's clock is ahead"
-                    .formatted(Instant.ofEpochMilli(tip.timestampMillis())));
+        if (isObserverBehind() && !tip.equals(Tip.NONE)) {
+            return new ClientException(
+                    ErrorCode.UNAVAILABLE,
+                    "the observer's newest block has time=%s, so the observer is behind or cut off, the cluster has paused, or this host's clock is ahead"
+                            .formatted(Instant.ofEpochMilli(tip.timestampMillis())));
         }
-        return new ClientException(ErrorCode.UNAVAILABLE, (hasRecentCheckpoint()
+        return new ClientException(
+                ErrorCode.UNAVAILABLE,
+                (hasRecentCheckpoint()
                                 ? "no source has answered for " + protocol.getPositionName() + "=" + nextPosition
                                         + " yet"
                                 : "no connected validator has shown a new checkpoint recently")
@@ -356,7 +359,10 @@ public final class ReaderDriver implements AutoCloseable {
     private void handleStreamEnd(int linkIndex, ClientException error) {
         closeFailedLink(linkIndex, error);
         recordError(
-                linkIndex, error, error.isMissingAtObserver() || (error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED));
+                linkIndex,
+                error,
+                error.isObserverClaim()
+                        || (error.getCode() != ErrorCode.UNAVAILABLE && error.getCode() != ErrorCode.OVERLOADED));
     }
 
     private void closeFailedLink(int linkIndex, ClientException error) {

@@ -78,8 +78,8 @@ public final class AcknowledgementHandler {
         this.callbacks = callbacks;
         committee = context.cluster().getCommittee();
         int validatorCount = committee.getValidatorCount();
-        byteBudget = new SizeBudget(validatorCount, committee.parameters().maxUnitBytes());
-        envelopeBudget = new SizeBudget(validatorCount, committee.parameters().maxUnitEnvelopes());
+        byteBudget = new SizeBudget(validatorCount, UnitSize.computeReferenceBytes(committee));
+        envelopeBudget = new SizeBudget(validatorCount, UnitSize.computeReferenceEnvelopes(committee));
         states = new SlotTable<>(validatorCount);
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
@@ -103,7 +103,7 @@ public final class AcknowledgementHandler {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
         boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
-        UnitSize size = new UnitSize(committee.parameters(), unit.getPayloadBytes(), unit.getEnvelopeCount());
+        UnitSize size = new UnitSize(committee, unit.getPayloadBytes(), unit.getEnvelopeCount());
         // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
         // rounds.
         boolean hasUnknownGateway = isCheckable
@@ -194,7 +194,7 @@ public final class AcknowledgementHandler {
     /** The payload size of the single-copy unit that peers have acknowledged in slot before its admission here, or 0. */
     public long estimateHeavyBytes(Slot slot) {
         return (long) earlyItems.getHeavySize(slot.round(), slot.creator())
-                * committee.parameters().maxUnitBytes()
+                * UnitSize.computeReferenceBytes(committee)
                 / Acknowledgement.MAX_HEAVY_SIZE;
     }
 

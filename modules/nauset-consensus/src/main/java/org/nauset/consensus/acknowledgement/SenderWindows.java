@@ -10,7 +10,7 @@ import org.nauset.consensus.ordering.OrderingHistory;
 /**
  * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
  * window for its own units, and one for those that it relays, so liars cannot fill the window of an honest peer's own units. Sizes
- * are in full units.
+ * are in reference units; see {@link UnitSize}.
  */
 public final class SenderWindows {
     private static final int WINDOW_SIZE = 8;
@@ -47,7 +47,7 @@ public final class SenderWindows {
 
     boolean hasCapacity(int sender, VerifiedUnit unit) {
         return new UnitSize(
-                                context.cluster().getParameters(),
+                                context.cluster().getCommittee(),
                                 unit.unit().payload().getLength(),
                                 unit.envelopes().size())
                         .isSmall()

@@ -1,16 +1,32 @@
 package org.nauset.consensus.acknowledgement;
 
-import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.genesis.Committee;
 
-/** The fractions of max_unit_bytes and of max_unit_envelopes that a unit uses. */
+/**
+ * A unit's bytes and envelopes, as multiples of those of the reference unit. That is a validator's share of a round that modest hosts
+ * still process quickly, or a full unit if that is smaller. So higher unit limits do not raise what liars may send unacknowledged.
+ */
 record UnitSize(double byteFraction, double envelopeFraction) {
     static final double MAX_SMALL_FRACTION = 1.0 / 32;
 
-    UnitSize(ProtocolParameters parameters, int payloadBytes, int envelopeCount) {
-        this((double) payloadBytes / parameters.maxUnitBytes(), (double) envelopeCount / parameters.maxUnitEnvelopes());
+    private static final int REFERENCE_ROUND_BYTES = 10 << 20;
+    private static final int REFERENCE_ROUND_ENVELOPES = 32_768;
+
+    UnitSize(Committee committee, int payloadBytes, int envelopeCount) {
+        this(
+                (double) payloadBytes / computeReferenceBytes(committee),
+                (double) envelopeCount / computeReferenceEnvelopes(committee));
     }
 
-    /** The fraction of a full unit. */
+    static int computeReferenceBytes(Committee committee) {
+        return Math.min(committee.parameters().maxUnitBytes(), REFERENCE_ROUND_BYTES / committee.getValidatorCount());
+    }
+
+    static int computeReferenceEnvelopes(Committee committee) {
+        return Math.min(
+                committee.parameters().maxUnitEnvelopes(), REFERENCE_ROUND_ENVELOPES / committee.getValidatorCount());
+    }
+
     double getFraction() {
         return Math.max(byteFraction, envelopeFraction);
     }

@@ -26,9 +26,13 @@ public final class BlockBuilder {
 
     /**
      * Deciding pauses while the uncertified blocks hold the bytes or the entries of this many maximal rounds. A checkpoint
-     * takes about five rounds. With the default limits, they are 160 MiB of units and 2 million entries of about 350 bytes.
+     * takes about five rounds.
      */
     private static final int MAX_UNCERTIFIED_ROUNDS = 16;
+    /** Over a second of 400,000 instructions per second. It bounds the heap whatever the unit limits are. */
+    private static final long MAX_UNCERTIFIED_BYTES = 192L << 20;
+    /** An entry takes about 350 bytes. */
+    private static final long MAX_UNCERTIFIED_ENTRY_COUNT = 2L << 20;
 
     private final CertifiedChain chain;
     private final int snapshotInterval;
@@ -62,8 +66,9 @@ public final class BlockBuilder {
         ProtocolParameters parameters = context.cluster().getParameters();
         snapshotInterval = parameters.snapshotInterval();
         long maxUncertifiedUnitCount = (long) MAX_UNCERTIFIED_ROUNDS * context.getValidatorCount();
-        maxUncertifiedBytes = maxUncertifiedUnitCount * parameters.maxUnitBytes();
-        maxUncertifiedEntryCount = maxUncertifiedUnitCount * parameters.maxUnitInstructions();
+        maxUncertifiedBytes = Math.min(maxUncertifiedUnitCount * parameters.maxUnitBytes(), MAX_UNCERTIFIED_BYTES);
+        maxUncertifiedEntryCount =
+                Math.min(maxUncertifiedUnitCount * parameters.maxUnitInstructions(), MAX_UNCERTIFIED_ENTRY_COUNT);
         this.chain = chain;
         this.graph = graph;
         this.executedUnitHandler = executedUnitHandler;

@@ -70,20 +70,36 @@ public record ProtocolParameters(
         }
     }
 
-    /** The unit limits bound one round of a flooding cluster to 10 MiB and 32,768 signatures (journal/flooding.md). */
+    /**
+     * One round holds up to 32 MiB and 65,536 signatures, so 64 validators carry 400,000 instructions per second at five rounds
+     * per second. A unit of a smaller cluster is no larger than theirs, unless a round needs that to hold 10 MiB: one copy of a
+     * liar's unit must cross a narrow link quickly. See journal/ordinary-units.md.
+     */
     public static ProtocolParameters createDefaults(int validatorCount) {
-        return createForRoundBytes(validatorCount, 10 << 20);
+        Genesis.checkValidatorCount(validatorCount);
+        int shareCount = Math.max(validatorCount, 64);
+        return createWithUnitLimits(
+                validatorCount,
+                Math.max((32 << 20) / shareCount, (10 << 20) / validatorCount),
+                Math.max(65_536 / shareCount, 32_768 / validatorCount),
+                Math.max(262_144 / shareCount, 131_072 / validatorCount));
     }
 
-    private static ProtocolParameters createForRoundBytes(int validatorCount, int roundBytes) {
-        Genesis.checkValidatorCount(validatorCount);
+    /** The defaults of earlier releases, which differ only in roundBytes. */
+    private static ProtocolParameters createEarlierDefaults(int validatorCount, int roundBytes) {
+        return createWithUnitLimits(
+                validatorCount, roundBytes / validatorCount, 32_768 / validatorCount, 131_072 / validatorCount);
+    }
+
+    private static ProtocolParameters createWithUnitLimits(
+            int validatorCount, int unitBytes, int unitEnvelopes, int unitInstructions) {
         int maxEnvelopeBytes = 64 << 10;
         return new ProtocolParameters(
                 32 << 10,
                 maxEnvelopeBytes,
-                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, roundBytes / validatorCount)),
-                32_768 / validatorCount,
-                131_072 / validatorCount,
+                Math.max(maxEnvelopeBytes + Integer.BYTES, Math.min(UNIT_BYTES_LIMIT, unitBytes)),
+                unitEnvelopes,
+                unitInstructions,
                 "110",
                 Genesis.computeFaultBound(validatorCount) + 1,
                 100,
@@ -93,13 +109,15 @@ public record ProtocolParameters(
                 256);
     }
 
-    /** The parameters for another validator count. Those that have the old count's default, or its 0.1.0 default, get the new count's. */
+    /** The parameters for another validator count. Those that have the old count's default, in this or an earlier release, get the new count's. */
     public ProtocolParameters adaptToValidatorCount(int oldCount, int newCount) {
         if (newCount == oldCount) {
             return this;
         }
-        List<ProtocolParameters> oldDefaults =
-                List.of(createDefaults(oldCount), createForRoundBytes(oldCount, 8 << 20));
+        List<ProtocolParameters> oldDefaults = List.of(
+                createDefaults(oldCount),
+                createEarlierDefaults(oldCount, 10 << 20),
+                createEarlierDefaults(oldCount, 8 << 20));
         ProtocolParameters newDefaults = createDefaults(newCount);
         ToIntFunction<ToIntFunction<ProtocolParameters>> adapter = getter -> getter.applyAsInt(
                 oldDefaults.stream().mapToInt(getter).anyMatch(value -> value == getter.applyAsInt(this))

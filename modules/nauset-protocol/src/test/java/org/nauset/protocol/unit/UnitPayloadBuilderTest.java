@@ -74,7 +74,7 @@ class UnitPayloadBuilderTest {
     void staysWithinTheEnvelopeAndUnitLimits() {
         for (int payloadBytes : new int[] {0, 300, 20_000}) {
             UnitPayloadBuilder builder = new UnitPayloadBuilder(PARAMETERS);
-            List<Envelope> offered = signChain(1, payloadBytes == 20_000 ? 20 : 2100, payloadBytes);
+            List<Envelope> offered = signChain(1, payloadBytes == 20_000 ? 30 : 4200, payloadBytes);
             long addedCount = offered.stream().takeWhile(builder::addEnvelope).count();
 
             List<Envelope> merged = UnitPayload.parseEnvelopes(

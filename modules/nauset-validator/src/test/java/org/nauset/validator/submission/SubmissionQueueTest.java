@@ -65,7 +65,7 @@ final class SubmissionQueueTest {
         queue.requeueEnvelopes(unordered);
 
         assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(unordered);
-        for (int gateway = 0; gateway < 1000; gateway++) {
+        for (int gateway = 0; gateway < 2000; gateway++) {
             assertThat(submitEnvelope(envelopes.createEnvelope(64, gateway, 0, 1, 10)))
                     .isEqualTo(AdmissionResult.ACCEPTED);
         }

@@ -18,6 +18,7 @@
     <module>modules/nauset-consensus</module>
     <module>modules/nauset-storage</module>
     <module>modules/nauset-metrics</module>
+    <module>modules/nauset-pkcs11</module>
     <module>modules/nauset-validator</module>
     <module>modules/nauset-http</module>
     <module>modules/nauset-observer</module>

@@ -29,6 +29,12 @@
     </dependency>
     <dependency>
       <groupId>org.nauset</groupId>
+      <artifactId>nauset-pkcs11</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.nauset</groupId>
       <artifactId>nauset-http</artifactId>
     </dependency>
     <dependency>

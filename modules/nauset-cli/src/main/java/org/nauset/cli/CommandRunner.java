@@ -70,6 +70,6 @@ public final class CommandRunner {
 
     /** The parser quotes each argument that it does not expect, such as the URL after a misspelled option. */
     private static String redactPasswords(String message) {
-        return message.replaceAll("(?s)://.*@", "://...@").replaceAll("(?is)password=.*", "password=...");
+        return message.replaceAll("(?s)://.*@", "://...@").replaceAll("(?is)(password|pin-value)=.*", "$1=...");
     }
 }

@@ -13,6 +13,7 @@ import org.nauset.cli.client.export.ExportCommand;
 import org.nauset.cli.cluster.ClusterCommand;
 import org.nauset.cli.demo.DemoCommand;
 import org.nauset.cli.enrolment.ClientCommand;
+import org.nauset.cli.enrolment.KeyCommand;
 import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.gateway.GatewayCommand;
 import org.nauset.cli.inbox.DisclosureCommand;
@@ -42,6 +43,7 @@ public final class NausetCommand {
             ObserverCommand.class,
             ClientCommand.class,
             MemberCommand.class,
+            KeyCommand.class,
             GatewayCommand.class,
             ReaderCommand.class,
             ReconfigureCommand.class,

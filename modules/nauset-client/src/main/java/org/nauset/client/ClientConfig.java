@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -17,10 +16,12 @@ import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.key.KeySource;
 
 /**
  * The TOML file of a gateway, reader or member.
  *
+ * @param key from key_file or key_uri
  * @param role what the key is enrolled as, if the file states it
  * @param validatorAddresses overrides of the genesis client addresses, by validator index
  * @param preferredValidators the validators to use first, in this order; if empty, the member's own
@@ -32,7 +33,7 @@ import org.nauset.protocol.genesis.ProtocolParameters;
 public record ClientConfig(
         Path genesisFile,
         int memberIndex,
-        Path keyFile,
+        KeySource key,
         @Nullable CallerRole role,
         Map<Integer, NetworkAddress> validatorAddresses,
         List<Integer> preferredValidators,
@@ -65,7 +66,7 @@ public record ClientConfig(
         return new ClientConfig(
                 genesisFile,
                 file.getInt("member_index", 0, Member.MAX_MEMBER_COUNT - 1),
-                file.getPath("key_file"),
+                KeySource.read(file),
                 readRole(file),
                 file.getAddressTable("validator_addresses", Member.MAX_MEMBER_COUNT),
                 file.getIntList("preferred_validators", 0, Member.MAX_MEMBER_COUNT - 1),
@@ -94,9 +95,9 @@ public record ClientConfig(
     /** @throws ConfigException if the file states another role */
     public Credentials readCredentials(CallerRole expectedRole) {
         if (role != null && role != expectedRole) {
-            throw new ConfigException(keyFile, "the key has role=" + role + "; expected " + expectedRole);
+            throw new ConfigException(key + ": the key has role=" + role + "; expected " + expectedRole);
         }
-        return addRequestSecret(Credentials.create(expectedRole, memberIndex, SecretKeyFile.read(keyFile)));
+        return loadCredentials(expectedRole);
     }
 
     /**
@@ -104,8 +105,8 @@ public record ClientConfig(
      * client, or for a key that was enrolled later the stated role, or else defaultRole.
      */
     public Credentials readCredentials(Genesis genesis, CallerRole defaultRole) {
-        byte[] seed = SecretKeyFile.read(keyFile);
-        Bytes publicKey = Bytes.wrap(Ed25519Keys.createSigningKey(seed).getPublicKey());
+        Credentials credentials = loadCredentials(defaultRole);
+        Bytes publicKey = Bytes.wrap(credentials.getKey().getPublicKey());
         CallerRole keyRole = role == null ? defaultRole : role;
         if (memberIndex < genesis.getValidatorCount()
                 && genesis.members().get(memberIndex).memberPublicKey().equals(publicKey)) {
@@ -115,10 +116,13 @@ public record ClientConfig(
         } else if (genesis.initialClients().contains(new ClientIdentity(ClientRole.READER, memberIndex, publicKey))) {
             keyRole = CallerRole.READER;
         }
-        return addRequestSecret(Credentials.create(keyRole, memberIndex, seed));
+        return credentials.withRole(keyRole);
     }
 
-    private Credentials addRequestSecret(Credentials credentials) {
+    private Credentials loadCredentials(CallerRole keyRole) {
+        Credentials credentials = key instanceof KeySource.FileKey fileKey
+                ? Credentials.create(keyRole, memberIndex, SecretKeyFile.read(fileKey.file()))
+                : Credentials.create(keyRole, memberIndex, key.openKey());
         return requestSecretFile == null
                 ? credentials
                 : credentials.withRequestSecret(SecretKeyFile.read(requestSecretFile));

@@ -12,6 +12,7 @@ import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.Domain;
+import org.nauset.protocol.file.ConfigException;
 
 /** The role, member and private key of a gateway, reader or member. */
 public final class Credentials {
@@ -49,10 +50,22 @@ public final class Credentials {
         return new Credentials(caller, key, seed, secret.clone());
     }
 
-    /** The configured request secret, or else one derived from the key's seed, or without a seed the client ID, which is public. */
+    Credentials withRole(CallerRole role) {
+        return new Credentials(create(role, caller.memberIndex(), key).caller, key, seed, requestSecret);
+    }
+
+    /**
+     * The configured request secret, or else one derived from the key's seed, or without a seed the client ID, which is public.
+     *
+     * @throws ConfigException for a remote key without a secret, because it may have been a key file with a derived one
+     */
     public byte[] deriveRequestSecret(Digest clusterId) {
         if (requestSecret != null) {
             return requestSecret.clone();
+        }
+        if (key.isRemote()) {
+            throw new ConfigException(
+                    "a durable gateway with its key in an HSM needs request_secret_file; if the key was in a file, `nauset gateway export-secret` with that key_file writes it");
         }
         if (seed == null) {
             return getClientId().toBytes().toByteArray();

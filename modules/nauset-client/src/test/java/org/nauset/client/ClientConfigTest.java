@@ -16,6 +16,7 @@ import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.key.KeySource;
 
 class ClientConfigTest {
     private static final String REQUIRED_KEYS =
@@ -30,7 +31,7 @@ class ClientConfigTest {
                 directory.resolve("gateway.toml"),
                 REQUIRED_KEYS + "preferred_validators = [3, 1]\nvalidator_addresses.3 = \"127.0.0.1:7000\"\n");
         ClientConfig config = ClientConfig.read(file);
-        assertThat(config.keyFile()).isEqualTo(directory.resolve("gateway.key"));
+        assertThat(config.key()).isEqualTo(new KeySource.FileKey(directory.resolve("gateway.key")));
         assertThat(config.validatorAddresses()).containsExactly(Map.entry(3, new NetworkAddress("127.0.0.1", 7000)));
         assertThat(new ValidatorDirectory(SampleChange.EPOCH.committee(), config.preferredValidators())
                         .listValidators(2, new Random(1)))

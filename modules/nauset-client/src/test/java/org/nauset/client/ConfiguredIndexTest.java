@@ -26,6 +26,7 @@ import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.key.KeySource;
 
 /** The genesis has the members 0 to 6, and the client has no epoch file. */
 class ConfiguredIndexTest {
@@ -119,7 +120,7 @@ class ConfiguredIndexTest {
         ClientConfig config = new ClientConfig(
                 directory.resolve("genesis.json"),
                 0,
-                directory.resolve("gateway.key"),
+                new KeySource.FileKey(directory.resolve("gateway.key")),
                 CallerRole.GATEWAY,
                 addresses,
                 preferredValidators,

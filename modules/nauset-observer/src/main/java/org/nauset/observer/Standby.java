@@ -57,7 +57,7 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
         }
         ValidatorCredentials credentials = validator.credentials();
         EpochSecrets secrets = new EpochSecrets(
-                new DirectorySecretStore(credentials.epochKeyDirectory()),
+                credentials.secretStore(),
                 new NativeSignatureSchemes(),
                 credentials.validatorKey(),
                 credentials.genesisShares());

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.nauset.admin.KeyFiles;
 import org.nauset.admin.enrolment.ClientFiles;
 import org.nauset.admin.validator.OfflineStore;
 import org.nauset.protocol.api.CallerRole;
@@ -16,9 +17,11 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
-import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.key.KeyUri;
+import org.nauset.protocol.key.SecretWrapper;
 import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.validator.config.GenesisShareFiles;
 
 /** Turns a member's directory into a validator's directory. It replaces no existing file. */
 final class ValidatorInstaller {
@@ -72,13 +75,20 @@ final class ValidatorInstaller {
     }
 
     void writeFiles(SharePair shares, SigningKey validatorKey, NetworkAddress metricsAddress) {
-        writeShare(beaconShareFile, shares.beaconShare());
-        writeShare(checkpointShareFile, shares.checkpointShare());
-        writeIfAbsent(
-                directory.getKeyFile("tls.pem"),
-                file -> TlsIdentity.generate(genesis.computeSigningContext(), memberIndex, validatorKey)
-                        .write(file));
+        KeyUri keyUri = directory.readValidatorUri();
+        SecretWrapper wrapper = SecretWrapper.createForValidator(
+                keyUri, genesis.computeSigningContext().clusterId().toBytes(), memberIndex);
+        writeShare(wrapper, beaconShareFile, GenesisShareFiles.BEACON_NAME, shares.beaconShare());
+        writeShare(wrapper, checkpointShareFile, GenesisShareFiles.CHECKPOINT_NAME, shares.checkpointShare());
         Map<String, Object> settings = new LinkedHashMap<>();
+        if (keyUri != null) {
+            settings.put("key_uri", keyUri);
+        } else {
+            writeIfAbsent(
+                    directory.getKeyFile("tls.pem"),
+                    file -> TlsIdentity.generate(genesis.computeSigningContext(), memberIndex, validatorKey)
+                            .write(file));
+        }
         settings.put("genesis_file", genesisFile.getFileName());
         settings.put("validator_index", memberIndex);
         settings.put("metrics_listen_address", metricsAddress);
@@ -86,12 +96,13 @@ final class ValidatorInstaller {
         writeIfAbsent(
                 directory.directory().resolve("member.toml"),
                 file -> ClientFiles.writeConfig(
-                        file, genesisFile, memberIndex, directory.getMemberKeyFile(), CallerRole.MEMBER));
+                        file, genesisFile, memberIndex, directory.getMemberKey(), CallerRole.MEMBER));
     }
 
-    private void writeShare(Path shareFile, Bytes share) {
-        writeIfAbsent(shareFile, file -> SecretKeyFile.write(file, share.toByteArray()));
-        if (!share.equals(Bytes.wrap(SecretKeyFile.read(shareFile)))) {
+    private void writeShare(SecretWrapper wrapper, Path shareFile, String name, Bytes share) {
+        KeyFiles.createParentDirectory(shareFile);
+        writeIfAbsent(shareFile, file -> wrapper.writeKeyFile(file, name, share));
+        if (!share.equals(wrapper.readKeyFile(shareFile, name))) {
             throw new ConfigException(shareFile, "is not this member's share; move it away, and repeat this step");
         }
     }

@@ -23,6 +23,7 @@ import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.key.KeySource;
 import org.nauset.protocol.tls.TlsIdentity;
 
 /** Writes every file of a test cluster, in the {@link ClusterLayout}. One dealer generates all keys. */
@@ -102,7 +103,7 @@ public final class TestClusterWriter {
                 memberKeyFile.resolveSibling("member.toml"),
                 layout.getGenesisFile(),
                 validatorIndex,
-                memberKeyFile,
+                new KeySource.FileKey(memberKeyFile),
                 CallerRole.MEMBER);
         writeValidatorFiles(
                 layout,
@@ -170,7 +171,7 @@ public final class TestClusterWriter {
                         configFile,
                         layout.getGenesisFile(),
                         client.memberIndex(),
-                        keyFile,
+                        new KeySource.FileKey(keyFile),
                         CallerRole.valueOf(client.role().name())));
     }
 

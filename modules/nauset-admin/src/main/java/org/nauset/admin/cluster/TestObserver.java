@@ -20,6 +20,7 @@ import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.DealtCluster;
+import org.nauset.protocol.key.KeySource;
 
 /** An observer of a test cluster. It is its member's standby, and has one reader of that member. */
 record TestObserver(int memberIndex, ValidatorAddresses addresses, Bytes observerSeed, Bytes readerSeed) {
@@ -67,7 +68,12 @@ record TestObserver(int memberIndex, ValidatorAddresses addresses, Bytes observe
         SecretKeyFile.write(keyFile, seed.toByteArray());
         TextFiles.writeText(
                 configFile,
-                ClientFiles.formatConfig(configFile, layout.getGenesisFile(), memberIndex, keyFile, CallerRole.READER)
+                ClientFiles.formatConfig(
+                                configFile,
+                                layout.getGenesisFile(),
+                                memberIndex,
+                                new KeySource.FileKey(keyFile),
+                                CallerRole.READER)
                         + ConfigFile.formatSettings(extraSettings));
     }
 

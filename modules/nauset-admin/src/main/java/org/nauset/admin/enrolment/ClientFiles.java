@@ -2,10 +2,12 @@ package org.nauset.admin.enrolment;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.nauset.admin.KeyFiles;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -16,30 +18,48 @@ import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.key.KeySource;
+import org.nauset.protocol.key.KeyUri;
 
 /** The files of a gateway, reader or member. */
 public final class ClientFiles {
     private static final int MAX_IDENTITY_SIZE_BYTES = 4096;
+    private static final int MAX_CONFIG_SIZE_BYTES = 64 << 10;
 
     /** The public file that a client's host hands to its member. */
     record IdentityDocument(Bytes clusterId, ClientIdentity client) {}
 
     private ClientFiles() {}
 
-    public static void writeConfig(Path configFile, Path genesisFile, int memberIndex, Path keyFile, CallerRole role) {
-        TextFiles.writeText(configFile, formatConfig(configFile, genesisFile, memberIndex, keyFile, role));
+    public static void writeConfig(Path configFile, Path genesisFile, int memberIndex, KeySource key, CallerRole role) {
+        TextFiles.writeText(configFile, formatConfig(configFile, genesisFile, memberIndex, key, role));
     }
 
     /** Uses paths relative to {@code configFile}, so that the directory can be moved or copied to other hosts. */
     public static String formatConfig(
-            Path configFile, Path genesisFile, int memberIndex, Path keyFile, CallerRole role) {
+            Path configFile, Path genesisFile, int memberIndex, KeySource key, CallerRole role) {
         Path directory = Objects.requireNonNull(configFile.toAbsolutePath().getParent());
         Map<String, Object> settings = new LinkedHashMap<>();
         settings.put("genesis_file", directory.relativize(genesisFile.toAbsolutePath()));
         settings.put("member_index", memberIndex);
-        settings.put("key_file", directory.relativize(keyFile.toAbsolutePath()));
+        switch (key) {
+            case KeySource.FileKey(Path keyFile) ->
+                settings.put("key_file", directory.relativize(keyFile.toAbsolutePath()));
+            case KeySource.HsmKey(KeyUri uri) -> settings.put("key_uri", uri);
+        }
         settings.put("role", role.name().toLowerCase(Locale.ROOT));
         return ConfigFile.formatSettings(settings);
+    }
+
+    /** Generates the request secret that a gateway cannot derive from a key in an HSM. */
+    public static void addRequestSecret(Path configFile) {
+        Path secretFile = configFile.resolveSibling("request-secret.key");
+        KeyFiles.generateSeedFile(secretFile, new SecureRandom());
+        TextFiles.writeText(
+                configFile,
+                TextFiles.readText(configFile, MAX_CONFIG_SIZE_BYTES)
+                        + ConfigFile.formatSettings(
+                                Map.of("request_secret_file", String.valueOf(secretFile.getFileName()))));
     }
 
     /** Writes the default epoch_file for a genesis.json, so that its clients need no validator of the genesis. */

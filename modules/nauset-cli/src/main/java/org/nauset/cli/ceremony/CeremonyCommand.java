@@ -16,6 +16,7 @@ import org.nauset.admin.ceremony.dkg.CeremonyResult;
 import org.nauset.admin.ceremony.dkg.DealerStatus;
 import org.nauset.admin.ceremony.dkg.DocumentKind;
 import org.nauset.admin.ceremony.dkg.Roster;
+import org.nauset.cli.KeyOptions;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.JsonDocuments;
@@ -63,7 +64,20 @@ public final class CeremonyCommand {
                             required = true,
                             paramLabel = "HOST:PORT",
                             description = "Where gateways and readers reach this validator.")
-                    String clientAddress) {
+                    String clientAddress,
+            @Option(names = "--member-key-uri", paramLabel = "URI", description = "Keeps the member key in an HSM.")
+                    @Nullable
+                    String memberKeyUri,
+            @Option(
+                            names = "--validator-key-uri",
+                            paramLabel = "URI",
+                            description = "Keeps the validator key in an HSM, which also wraps the shares.")
+                    @Nullable
+                    String validatorKeyUri) {
+        options.getMemberDirectory()
+                .selectKeys(
+                        KeyOptions.parseOptionalUri("--member-key-uri", memberKeyUri),
+                        KeyOptions.parseOptionalUri("--validator-key-uri", validatorKeyUri));
         Bytes publicKey = RosterSetup.announceMember(
                 options.getMemberDirectory(),
                 options.getExchange(),

@@ -2,15 +2,15 @@ package org.nauset.cli.enrolment;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.admin.KeyFiles;
 import org.nauset.admin.UsageException;
 import org.nauset.admin.enrolment.ClientFiles;
 import org.nauset.cli.EpochsOption;
+import org.nauset.cli.KeyOptions;
 import org.nauset.cli.StandardOutput;
 import org.nauset.protocol.api.CallerRole;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.epoch.EpochChain;
@@ -19,6 +19,7 @@ import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.key.KeySource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +47,12 @@ public final class ClientCommand {
                             paramLabel = "NAME",
                             description = "The name of the client's member. One that joined later needs --epochs.")
                     String memberName,
+            @Option(
+                            names = "--key-uri",
+                            paramLabel = "URI",
+                            description = "Uses this key in an HSM, and generates it unless it exists.")
+                    @Nullable
+                    String keyUri,
             @Mixin EpochsOption epochsOption) {
         ClientRole role = switch (roleName) {
             case "gateway" -> ClientRole.GATEWAY;
@@ -68,14 +75,21 @@ public final class ClientCommand {
         if (Files.exists(genesisFile) && !GenesisFile.read(genesisFile).equals(genesis)) {
             throw new ConfigException(genesisFile, "differs from " + sourceGenesisFile);
         }
-        byte[] seed = KeyFiles.generateSeedFile(keyFile, new SecureRandom());
+        KeySource key = KeySource.select(KeyOptions.parseOptionalUri("--key-uri", keyUri), keyFile);
+        boolean isNewKey = !KeyFiles.hasKey(key);
+        Bytes publicKey = Bytes.wrap(KeyFiles.generateKey(key).getPublicKey());
+        KeyFiles.createParentDirectory(configFile);
         if (!Files.exists(genesisFile)) {
             GenesisFile.write(genesisFile, genesis);
         }
         ClientFiles.writeEpochs(genesisFile, epochs);
-        ClientIdentity identity = new ClientIdentity(role, memberIndex, Bytes.wrap(Ed25519Keys.derivePublicKey(seed)));
+        ClientIdentity identity = new ClientIdentity(role, memberIndex, publicKey);
         Digest clusterId = genesis.computeSigningContext().clusterId();
-        ClientFiles.writeConfig(configFile, genesisFile, memberIndex, keyFile, CallerRole.valueOf(role.name()));
+        ClientFiles.writeConfig(configFile, genesisFile, memberIndex, key, CallerRole.valueOf(role.name()));
+        // An existing key may have a request secret already, and another one could pay twice.
+        if (role == ClientRole.GATEWAY && keyUri != null && isNewKey) {
+            ClientFiles.addRequestSecret(configFile);
+        }
         ClientFiles.writeIdentity(identityFile, clusterId, identity);
         StandardOutput.printLine(
                 new ClientLine(identity.computeId().toBytes(), role, memberIndex, clusterId.toBytes()));

@@ -1,7 +1,6 @@
 package org.nauset.cli.validator;
 
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,22 +12,22 @@ import org.nauset.admin.enrolment.ClientFiles;
 import org.nauset.admin.validator.StoredEpochs;
 import org.nauset.admin.validator.ValidatorJoin;
 import org.nauset.cli.EpochsOption;
+import org.nauset.cli.KeyOptions;
 import org.nauset.cli.StandardOutput;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.control.Announcement;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.AnnouncementFile;
 import org.nauset.protocol.file.GenesisFile;
-import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
-import org.nauset.validator.config.DirectorySecretStore;
+import org.nauset.protocol.key.KeySource;
+import org.nauset.protocol.key.KeyUri;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
 import picocli.CommandLine.Command;
@@ -95,16 +94,27 @@ final class JoinCommand implements Runnable {
     @Nullable
     String clientAddress;
 
-    @Option(names = "--member-key", paramLabel = "FILE", description = "The current member key.")
+    @Option(
+            names = "--member-key",
+            paramLabel = "KEY",
+            description = "The current member key: a file or a PKCS#11 URI.")
     @Nullable
-    Path memberKeyFile;
+    String memberKeyOption;
 
     @Option(
             names = "--new-member-key",
-            paramLabel = "FILE",
-            description = "Generates and announces a member key. Default for a new member: D/member.key.")
+            paramLabel = "KEY",
+            description =
+                    "Generates and announces a member key, in a file or an HSM. Default for a new member: D/member.key.")
     @Nullable
-    Path newMemberKeyFile;
+    String newMemberKeyOption;
+
+    @Option(
+            names = "--validator-key-uri",
+            paramLabel = "URI",
+            description = "With --dir: generates the validator key in an HSM.")
+    @Nullable
+    String validatorKeyUri;
 
     @Option(
             names = "--output",
@@ -115,7 +125,7 @@ final class JoinCommand implements Runnable {
 
     @Override
     public void run() {
-        if (memberKeyFile != null && newMemberKeyFile != null) {
+        if (memberKeyOption != null && newMemberKeyOption != null) {
             throw new UsageException("expected only one of --member-key and --new-member-key");
         } else if (directory != null
                 && genesisFile != null
@@ -130,6 +140,7 @@ final class JoinCommand implements Runnable {
                 && directory == null
                 && genesisFile == null
                 && memberIndex == null
+                && validatorKeyUri == null
                 && metricsAddress == null) {
             writeAnnouncement(
                     selectOutputFile(configFile.resolveSibling("")), updateValidator(ValidatorConfig.read(configFile)));
@@ -146,16 +157,18 @@ final class JoinCommand implements Runnable {
         Map<String, ?> settings = metricsAddress == null
                 ? Map.of()
                 : Map.of("metrics_listen_address", UsageException.parseAddressOption(metricsAddress));
-        ValidatorJoin.checkNewDirectory(newDirectory, genesis);
-        if (current == null && memberKeyFile == null && newMemberKeyFile == null) {
-            newMemberKeyFile = newDirectory.resolve("member.key");
+        KeyUri keyUri = KeyOptions.parseOptionalUri("--validator-key-uri", validatorKeyUri);
+        ValidatorJoin.checkNewDirectory(newDirectory, genesis, keyUri);
+        if (current == null && memberKeyOption == null && newMemberKeyOption == null) {
+            newMemberKeyOption =
+                    newDirectory.toAbsolutePath().resolve("member.key").toString();
         }
-        Path keyFile = prepareMemberKeyFile(epochs, current);
-        Announcement announcement =
-                ValidatorJoin.createValidator(newDirectory, genesis, epochs, profile, readKey(keyFile), settings);
+        KeySource memberKey = prepareMemberKey(epochs, current);
+        Announcement announcement = ValidatorJoin.createValidator(
+                newDirectory, genesis, epochs, profile, memberKey.openKey(), keyUri, settings);
         Path copiedGenesisFile = newDirectory.resolve("genesis.json");
         ClientFiles.writeConfig(
-                newDirectory.resolve("member.toml"), copiedGenesisFile, index, keyFile, CallerRole.MEMBER);
+                newDirectory.resolve("member.toml"), copiedGenesisFile, index, memberKey, CallerRole.MEMBER);
         ClientFiles.writeEpochs(copiedGenesisFile, epochs);
         return announcement;
     }
@@ -167,9 +180,10 @@ final class JoinCommand implements Runnable {
                 .appendLaterEpochs(epochsOption.readEpochs(config.genesis()).getProofs());
         Member current = findCurrentMember(epochs, config.validatorIndex());
         MemberProfile profile = createProfile(config.validatorIndex(), current);
-        SigningKey memberKey = readKey(prepareMemberKeyFile(epochs, current));
-        SigningKey validatorKey =
-                keepsValidatorKey ? findCurrentKey(config, current) : ValidatorJoin.addReplacementKey(keyDirectory);
+        SigningKey memberKey = prepareMemberKey(epochs, current).openKey();
+        SigningKey validatorKey = keepsValidatorKey
+                ? findCurrentKey(config, current)
+                : ValidatorJoin.addReplacementKey(config.credentials(), System.err::println);
         return profile.signAnnouncement(epochs, validatorKey, memberKey);
     }
 
@@ -179,10 +193,7 @@ final class JoinCommand implements Runnable {
             return credentials.validatorKey();
         }
         SigningKey key = new EpochSecrets(
-                        new DirectorySecretStore(config.credentials().epochKeyDirectory()),
-                        new NativeSignatureSchemes(),
-                        credentials.validatorKey(),
-                        null)
+                        credentials.secretStore(), new NativeSignatureSchemes(), credentials.validatorKey(), null)
                 .findValidatorKey(current.validatorPublicKey());
         if (key == null) {
             throw new CommandException(
@@ -218,29 +229,26 @@ final class JoinCommand implements Runnable {
                 : currentValue.orElseThrow(() -> new CommandException("a new member needs " + optionName));
     }
 
-    private Path prepareMemberKeyFile(EpochChain epochs, @Nullable Member current) {
+    private KeySource prepareMemberKey(EpochChain epochs, @Nullable Member current) {
         Committee committee = epochs.getNewest().committee();
-        if (memberKeyFile != null) {
-            if (current != null
-                    && !Bytes.wrap(readKey(memberKeyFile).getPublicKey()).equals(current.memberPublicKey())) {
+        if (memberKeyOption != null) {
+            KeySource key = KeyOptions.parseFileOrUri("--member-key", memberKeyOption);
+            if (current != null && !Bytes.wrap(key.openKey().getPublicKey()).equals(current.memberPublicKey())) {
                 throw new CommandException(
                         "%s is not the member key of %s in epoch=%s; to replace that key, use --new-member-key"
-                                .formatted(memberKeyFile, current.name(), committee.epoch()));
+                                .formatted(key, current.name(), committee.epoch()));
             }
-            return memberKeyFile;
-        } else if (newMemberKeyFile == null) {
+            return key;
+        } else if (newMemberKeyOption == null) {
             throw new CommandException("expected --member-key or --new-member-key"
                     + (current == null
                             ? ""
                             : ", because index=%s belongs to %s; a new member needs at least next_member_index=%s"
                                     .formatted(current.memberIndex(), current.name(), committee.nextMemberIndex())));
         }
-        KeyFiles.generateSeedFile(newMemberKeyFile, new SecureRandom());
-        return newMemberKeyFile;
-    }
-
-    private static SigningKey readKey(Path file) {
-        return Ed25519Keys.createSigningKey(SecretKeyFile.read(file));
+        KeySource newKey = KeyOptions.parseFileOrUri("--new-member-key", newMemberKeyOption);
+        KeyFiles.generateKey(newKey);
+        return newKey;
     }
 
     /** Must precede the generation of keys, so that a refused path leaves none behind. */

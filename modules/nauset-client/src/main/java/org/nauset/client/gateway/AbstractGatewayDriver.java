@@ -30,12 +30,16 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     private static final long BATCHING_FLUSH_INTERVAL_MILLIS = 10;
 
+    /** A flush also starts the timeouts of admission, so an unavailable key must not delay it for ever. */
+    private static final long MAX_SIGNER_WAIT_MILLIS = 250;
+
     final GatewayPorts ports;
     final Digest gatewayId;
     final Router router;
     final EnvelopeBatcher batcher;
 
     private final long minFlushIntervalMillis;
+    private final boolean isBatching;
     private final ErrorTally errors;
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private volatile Runnable shutdownHandlerRemoval = () -> {};
@@ -49,6 +53,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
         gatewayId = ports.getIdentity().computeId();
         minFlushIntervalMillis =
                 settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_MILLIS : MIN_FLUSH_INTERVAL_MILLIS;
+        isBatching = settings.maxEnvelopeInstructions() > 1;
         nextFlushMillis = ports.getMillis();
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee());
         router = new Router(ports, settings.isOrdered(), streamOrdinal, this);
@@ -160,8 +165,19 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     /** Thread-safe. */
     final void scheduleFlush() {
-        scheduleTask(nextFlushMillis - ports.getMillis(), () -> {
+        scheduleFlush(
+                nextFlushMillis - ports.getMillis(),
+                Math.max(nextFlushMillis, ports.getMillis()) + MAX_SIGNER_WAIT_MILLIS);
+    }
+
+    /** While a slow key signs, waiting costs no time and lets one signature cover more instructions. */
+    private void scheduleFlush(long delayMillis, long deadlineMillis) {
+        scheduleTask(delayMillis, () -> {
             long nowMillis = ports.getMillis();
+            if (isBatching && nowMillis < deadlineMillis && router.isSigningLate(nowMillis)) {
+                scheduleFlush(MIN_FLUSH_INTERVAL_MILLIS, deadlineMillis);
+                return;
+            }
             nextFlushMillis =
                     nowMillis + Math.max(minFlushIntervalMillis, router.computeFlushIntervalMillis(nowMillis));
             runGuarded(this::flushRequests);

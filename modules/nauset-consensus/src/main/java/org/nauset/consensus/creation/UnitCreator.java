@@ -4,11 +4,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.acknowledgement.SenderWindows;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.context.RemoteSignature;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.ParentResolver;
 import org.nauset.consensus.dag.UnitGraph;
@@ -19,6 +21,7 @@ import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.control.ControlRecord;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
@@ -52,6 +55,16 @@ public final class UnitCreator {
     /** How soon to ask the parent selector again when it waits. */
     private static final long PARENT_POLL_MILLIS = 5;
 
+    /**
+     * A unit whose signature took longer is dropped if the cluster has passed its round. It would extend the permission to sign,
+     * but not show a recovering process with the same keys that this one runs.
+     */
+    private static final long MAX_SIGNATURE_MILLIS = 1000;
+
+    /** An own unit that waits for a remote key. */
+    private record UnsignedUnit(
+            UnitReference reference, RemoteSignature<SignedHeader> signature, Consumer<SignedHeader> publisher) {}
+
     /** Receives an own unit once it is durable. */
     @FunctionalInterface
     public interface Listener {
@@ -74,6 +87,9 @@ public final class UnitCreator {
     private long createdMillis;
     private long broadcastMillis;
     private boolean isSyncing;
+    private @Nullable UnsignedUnit unsignedUnit;
+    /** The round of the last header that was given to a remote key. No other is signed for it, even if that unit is dropped. */
+    private long remoteRound;
     /** In protocol version 3: the previous unit needed a clock frame and had no space for it, so the next one takes no envelope. */
     private boolean hasOmittedClock;
 
@@ -109,11 +125,15 @@ public final class UnitCreator {
 
     /** Creates a unit above the highest quorum if one is due. Returns when to call it again, absent other input. */
     public long createUnitIfDue(long uncertifiedCount, int uncheckedCount, BooleanSupplier signingPermission) {
+        if (unsignedUnit != null) {
+            return publishIfSigned(unsignedUnit, signingPermission);
+        }
+        long lastRound = Math.max(signing.getLastRound(), remoteRound);
         long quorumRound = parentSelector.getQuorumRound();
         boolean isBehindCheckpoint =
                 graph.getCertifiedHeight() > graph.getStartRound() && quorumRound <= graph.getCertifiedHeight();
-        if (isSyncing || quorumRound < signing.getLastRound() || isBehindCheckpoint) {
-            boolean hasAdmittedQuorum = graph.getQuorumRound() >= signing.getLastRound() && !isBehindCheckpoint;
+        if (isSyncing || quorumRound < lastRound || isBehindCheckpoint) {
+            boolean hasAdmittedQuorum = graph.getQuorumRound() >= lastRound && !isBehindCheckpoint;
             waits.recordWait(isSyncing ? RoundWait.SYNC : hasAdmittedQuorum ? RoundWait.PARENTS : RoundWait.UNITS);
             return Long.MAX_VALUE;
         }
@@ -125,7 +145,7 @@ public final class UnitCreator {
             recordPause();
             return Long.MAX_VALUE;
         }
-        long parentRound = parentSelector.selectParentRound(signing.getLastRound());
+        long parentRound = parentSelector.selectParentRound(lastRound);
         List<UnitReference> strongParents = parentSelector.selectStrongParents(parentRound);
         if (strongParents.isEmpty()) {
             waits.recordWait(RoundWait.PARENTS);
@@ -229,13 +249,59 @@ public final class UnitCreator {
                 Bytes.wrap(
                         context.keys().beaconShareKey().sign(UnitHeader.createBeaconMessage(signingContext, round))));
         header.checkStructure(committee);
-        Unit unit = new Unit(SignedHeader.sign(signingContext, context.keys().validatorKey(), header), payload);
-        hasOmittedClock = UnitPayload.readClockMillis(unit) != time.clockMillis();
-        ownEnvelopes.addUnit(unit.getReference(), envelopes, content.getEnvelopeIndexes());
-        if (nonceRoot != null) {
-            context.ports().envelopes().recordNonceUnit(unit);
+        SigningKey key = context.keys().validatorKey();
+        Consumer<SignedHeader> publisher = signedHeader -> {
+            Unit unit = new Unit(signedHeader, payload);
+            hasOmittedClock = UnitPayload.readClockMillis(unit) != time.clockMillis();
+            if (nonceRoot != null) {
+                context.ports().envelopes().recordNonceUnit(unit);
+            }
+            publishUnit(unit, parsedPayload, strongParentDigests);
+        };
+        if (key.isRemote()) {
+            UnitReference reference = header.computeReference();
+            ownEnvelopes.addUnit(reference, envelopes, content.getEnvelopeIndexes());
+            remoteRound = round;
+            waits.recordWait(RoundWait.SIGNATURE);
+            unsignedUnit = new UnsignedUnit(
+                    reference,
+                    new RemoteSignature<>(context, () -> SignedHeader.sign(signingContext, key, header)),
+                    publisher);
+        } else {
+            SignedHeader signedHeader = SignedHeader.sign(signingContext, key, header);
+            ownEnvelopes.addUnit(signedHeader.getReference(), envelopes, content.getEnvelopeIndexes());
+            publisher.accept(signedHeader);
         }
+    }
 
+    /** A recovery may have begun or ended while the key signed, so the permission and the fence are checked again. */
+    private long publishIfSigned(UnsignedUnit unit, BooleanSupplier signingPermission) {
+        SignedHeader signedHeader = unit.signature().pollResult();
+        if (signedHeader == null) {
+            waits.recordWait(RoundWait.SIGNATURE);
+            return unit.signature().getRetryMillis();
+        }
+        long round = unit.reference().round();
+        boolean isLate = context.getNowMillis() > createdMillis + MAX_SIGNATURE_MILLIS
+                && parentSelector.getQuorumRound() >= round;
+        if (isLate || round <= signing.getLastRound() || round < graph.getFloor()) {
+            unsignedUnit = null;
+            ownEnvelopes.requeueUnit(unit.reference());
+            return context.getNowMillis();
+        }
+        if (signingPermission.getAsBoolean()) {
+            unsignedUnit = null;
+            waits.recordWait(RoundWait.SYNC);
+            unit.publisher().accept(signedHeader);
+        } else {
+            recordPause();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    private void publishUnit(Unit unit, ParsedPayload parsedPayload, List<Digest> strongParentDigests) {
+        UnitHeader header = unit.signedHeader().getHeader();
+        long round = header.round();
         ValidatorStore store = context.ports().store();
         long location = store.appendUnit(unit, resolver.computeParentHints(header, strongParentDigests));
         signing.recordSignedUnit(unit.signedHeader());

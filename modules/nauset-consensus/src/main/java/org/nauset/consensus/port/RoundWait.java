@@ -14,6 +14,8 @@ public enum RoundWait {
     CHECKPOINTS,
     /** A limit on signatures, batches, uncertified heights or disk space, or the permission to sign. */
     PAUSE,
+    /** The signature of a remote validator key. */
+    SIGNATURE,
     /** The fsync of the previous own unit. */
     SYNC
 }

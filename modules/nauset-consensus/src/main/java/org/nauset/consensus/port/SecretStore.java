@@ -2,6 +2,7 @@ package org.nauset.consensus.port;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
@@ -19,6 +20,11 @@ public interface SecretStore {
     void writeSecret(String name, Bytes value);
 
     void eraseSecret(String name);
+
+    /** Returns the key in an HSM that a stored value names, or null if there is none. */
+    default @Nullable SigningKey findReferencedKey(Bytes reference) {
+        return null;
+    }
 
     /** Returns 32 unpredictable bytes, without storing them. */
     Bytes generateSeed();

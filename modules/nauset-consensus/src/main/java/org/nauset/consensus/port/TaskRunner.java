@@ -12,7 +12,9 @@ public interface TaskRunner {
         /** Gateway signatures, in tasks of at most a few milliseconds. */
         VERIFICATION,
         /** Serving and verifying synchronization data; may block on the disk. */
-        BACKGROUND
+        BACKGROUND,
+        /** Calls of a remote validator key, which may block for as long as its device is silent. */
+        SIGNING
     }
 
     /**

@@ -180,6 +180,7 @@ public final class RecoveryProtocol {
 
     /** Returns when to call it again. */
     public long runStep() {
+        claims.pollSignature();
         checkOwnRound(graph.getNewestRound(context.getOwnIndex()));
         if (state != State.PERMITTED) {
             evaluateReplies();
@@ -299,16 +300,16 @@ public final class RecoveryProtocol {
             return;
         }
         watchedFence = -1;
-        previousFence = claims.createClaim(fence);
         startPass(State.CLAIMING, 0);
         // No request leaves before the claim is durable.
         passStartMillis = Long.MAX_VALUE;
         long claimNonce = nonce;
-        context.ports().store().requestSync(() -> {
+        Runnable syncHandler = () -> {
             if (nonce == claimNonce) {
                 startPass(State.CLAIMING, 0);
             }
-        });
+        };
+        previousFence = claims.createClaim(fence, () -> context.ports().store().requestSync(syncHandler));
     }
 
     private long drawPassIntervalMillis() {

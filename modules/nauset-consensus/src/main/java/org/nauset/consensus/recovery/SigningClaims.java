@@ -2,11 +2,14 @@ package org.nauset.consensus.recovery;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.context.RemoteSignature;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -15,6 +18,8 @@ import org.nauset.protocol.encoding.Bytes;
 final class SigningClaims {
     private static final String RECORD_KEY = "signing-claim";
     private static final long MAX_RANK_INCREMENT = 1L << 40;
+
+    private record UnsignedClaim(RemoteSignature<SigningClaim> signature, Runnable storeHandler) {}
 
     private final CoreContext context;
     private final RandomGenerator random;
@@ -25,6 +30,7 @@ final class SigningClaims {
     private final Map<Integer, Long> claimStartMillis = new HashMap<>();
 
     private @Nullable SigningClaim ownClaim;
+    private @Nullable UnsignedClaim unsignedClaim;
 
     SigningClaims(CoreContext context) {
         this.context = context;
@@ -75,24 +81,45 @@ final class SigningClaims {
     /**
      * Stores an own claim above every known one, and returns its round, which is at least minRound. It must be durable before
      * it is sent, or a restart would take it for a rival's. A follower signs nothing, so it makes no claim.
+     *
+     * @param storeHandler runs once the claim is stored: in this call, or with a remote key in {@link #pollSignature}
      */
-    long createClaim(long minRound) {
+    long createClaim(long minRound, Runnable storeHandler) {
         if (!context.isVoting()) {
+            storeHandler.run();
             return minRound;
         }
         SigningClaim highest = highestClaims.get(context.getOwnIndex());
         boolean hasRival = highest != null && highest.round() >= minRound;
-        SigningClaim claim = SigningClaim.sign(
-                context.cluster().getEpochSigningContext(),
-                context.keys().validatorKey(),
-                context.getOwnIndex(),
-                highest != null && hasRival ? highest.round() : minRound,
-                (highest != null && hasRival ? highest.rank() : 0) + random.nextLong(1, MAX_RANK_INCREMENT));
+        long round = highest != null && hasRival ? highest.round() : minRound;
+        long rank = (highest != null && hasRival ? highest.rank() : 0) + random.nextLong(1, MAX_RANK_INCREMENT);
+        SigningKey key = context.keys().validatorKey();
+        Supplier<SigningClaim> signer = () ->
+                SigningClaim.sign(context.cluster().getEpochSigningContext(), key, context.getOwnIndex(), round, rank);
+        if (key.isRemote()) {
+            unsignedClaim = new UnsignedClaim(new RemoteSignature<>(context, signer), storeHandler);
+        } else {
+            storeClaim(signer.get());
+            storeHandler.run();
+        }
+        return round;
+    }
+
+    void pollSignature() {
+        UnsignedClaim unsigned = unsignedClaim;
+        SigningClaim claim = unsigned == null ? null : unsigned.signature().pollResult();
+        if (unsigned != null && claim != null) {
+            unsignedClaim = null;
+            storeClaim(claim);
+            unsigned.storeHandler().run();
+        }
+    }
+
+    private void storeClaim(SigningClaim claim) {
         ownClaim = claim;
         recordClaim(claim);
         ByteWriter writer = new ByteWriter();
         claim.write(writer);
         context.ports().store().putSafetyRecord(RECORD_KEY, writer.toBytes());
-        return claim.round();
     }
 }

@@ -12,6 +12,7 @@ import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.ReadyRecord;
+import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -141,7 +142,7 @@ final class Attempt {
                 prepareEpoch(state);
                 sendReadyMessage(isReady);
             }
-        } catch (SecretStoreException exception) {
+        } catch (SecretStoreException | KeyUnavailableException exception) {
             // Many validators may have a read-only key directory, and stopping them would stop the cluster.
             obstacle = exception.getMessage();
         }

@@ -122,12 +122,28 @@ public final class EpochSecrets {
 
     /** Finds a key that {@link #addValidatorKey} has stored. */
     public static @Nullable SigningKey findStoredKey(SecretStore store, SignatureSchemes schemes, Bytes publicKey) {
-        Bytes seed = store.readSecret(getValidatorKeyName(publicKey));
-        if (seed == null || seed.getLength() != Ed25519Keys.SEED_SIZE_BYTES) {
+        Bytes stored = store.readSecret(getValidatorKeyName(publicKey));
+        if (stored == null) {
             return null;
         }
-        SigningKey key = schemes.createEd25519Key(seed.toByteArray());
-        return hasPublicKey(key, publicKey) ? key : null;
+        SigningKey key = stored.getLength() == Ed25519Keys.SEED_SIZE_BYTES
+                ? schemes.createEd25519Key(stored.toByteArray())
+                : store.findReferencedKey(stored);
+        return key != null && hasPublicKey(key, publicKey) ? key : null;
+    }
+
+    /** Stores a replacement key that is in an HSM, by a reference for {@link SecretStore#findReferencedKey} that is no seed. */
+    public static void addKeyReference(SecretStore store, SigningKey key, Bytes reference) {
+        store.writeSecret(getValidatorKeyName(Bytes.wrap(key.getPublicKey())), reference);
+    }
+
+    /** The secrets of one group are erased together. Shares outlive the other secrets of their attempt. */
+    public static String getGroupName(String secretName) {
+        Matcher match = ATTEMPT_NAME.matcher(secretName);
+        if (!match.matches()) {
+            return "replacement-keys";
+        }
+        return SHARES_ITEM.equals(match.group(3)) ? secretName : secretName.substring(0, match.start(3) - 1);
     }
 
     /** The public keys that {@link #addValidatorKey} has stored. */

@@ -85,7 +85,7 @@ public record UnitHeader(
                 .writeFixedBytes(beaconShare);
     }
 
-    UnitReference computeReference() {
+    public UnitReference computeReference() {
         ByteWriter writer = new ByteWriter();
         write(writer);
         return new UnitReference(creator, round, Digest.compute(Domain.UNIT, writer.toBytes()));

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.SecretStore;
@@ -35,6 +36,7 @@ public final class SimulatedValidator {
     long wallOffsetMillis;
     private long skewEndMicros = -1;
     final SigningKey configuredKey;
+    private UnaryOperator<SigningKey> keyDecorator = UnaryOperator.identity();
 
     private final SimulatedCluster cluster;
     private final SimulationContext context;
@@ -126,6 +128,11 @@ public final class SimulatedValidator {
     /** True from a loss of data until the signing record is confirmed. From then on, a change may count on the validator. */
     public boolean needsRecovery() {
         return needsRecovery;
+    }
+
+    /** Applies from the next start on. */
+    public void setKeyDecorator(UnaryOperator<SigningKey> keyDecorator) {
+        this.keyDecorator = keyDecorator;
     }
 
     public void setWallOffsetMillis(long wallOffsetMillis) {
@@ -240,7 +247,8 @@ public final class SimulatedValidator {
     }
 
     EpochSecrets createSecrets(SecretStore store) {
-        return new EpochSecrets(store, cluster.keys.clusterContext().getSchemes(), configuredKey, genesisShares);
+        return new EpochSecrets(
+                store, cluster.keys.clusterContext().getSchemes(), keyDecorator.apply(configuredKey), genesisShares);
     }
 
     /** The validator would not have to recover in the next epoch. */

@@ -82,9 +82,14 @@ public final class LimitedCpuHost implements Host {
     private final Pool consensusPool = new Pool("consensus", 1);
     private final Pool peerPool = new Pool("peer", 3);
     private final Map<TaskRunner.Priority, Pool> workerPools = Map.of(
-            TaskRunner.Priority.CRITICAL, new Pool("critical", 2),
-            TaskRunner.Priority.VERIFICATION, new Pool("verification", 3),
-            TaskRunner.Priority.BACKGROUND, new Pool("background", 2));
+            TaskRunner.Priority.CRITICAL,
+            new Pool("critical", 2),
+            TaskRunner.Priority.VERIFICATION,
+            new Pool("verification", 3),
+            TaskRunner.Priority.BACKGROUND,
+            new Pool("background", 2),
+            TaskRunner.Priority.SIGNING,
+            new Pool("signing", 1));
     private final Deque<Job> consensusJobs = new ArrayDeque<>();
     private final Map<Integer, Deque<Job>> readsByPeer = new HashMap<>();
     private final Map<Integer, Deque<Job>> writesByPeer = new HashMap<>();

@@ -6,14 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.crypto.BlsKeys;
-import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -22,23 +21,35 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
-import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.key.KeySource;
+import org.nauset.protocol.key.KeyUri;
+import org.nauset.protocol.key.SecretWrapper;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
 
-/** The paths of a validator's secret keys. */
+/**
+ * The paths of a validator's secret keys.
+ *
+ * @param keyUri replaces validatorKeyFile and tlsIdentityFile
+ */
 record CredentialFiles(
+        @Nullable KeyUri keyUri,
         Path validatorKeyFile,
         Path beaconShareFile,
         Path checkpointShareFile,
         Path tlsIdentityFile,
         Path epochKeyDirectory) {
     static CredentialFiles read(ConfigFile config, Path dataDirectory) {
+        KeyUri keyUri = KeyUri.read(config, "key_uri");
+        if (keyUri != null && (config.hasKey("validator_key_file") || config.hasKey("tls_identity_file"))) {
+            throw config.createError("key_uri", "replaces validator_key_file and tls_identity_file; expected neither");
+        }
         return new CredentialFiles(
+                keyUri,
                 getKeyPath(config, "validator_key_file", "keys/validator.key", dataDirectory),
                 getKeyPath(config, "beacon_share_file", "keys/beacon-share.key", dataDirectory),
                 getKeyPath(config, "checkpoint_share_file", "keys/checkpoint-share.key", dataDirectory),
@@ -48,26 +59,33 @@ record CredentialFiles(
 
     /** @param importedProofs verified, in ascending order of epoch */
     ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex, List<EpochProof> importedProofs) {
-        DirectorySecretStore store = new DirectorySecretStore(epochKeyDirectory);
+        SecretWrapper wrapper = SecretWrapper.createForValidator(
+                keyUri, genesis.computeSigningContext().clusterId().toBytes(), validatorIndex);
+        WrappingSecretStore store = new WrappingSecretStore(epochKeyDirectory, wrapper);
         List<String> storedNames = store.listNames();
         storedNames.stream()
                 .filter(EpochSecrets::isSecretName)
                 .map(epochKeyDirectory::resolve)
                 .filter(Files::exists)
                 .forEach(CredentialFiles::checkPermissions);
-        SigningKey replacementKey = Files.notExists(validatorKeyFile)
-                ? loadReplacementKey(genesis, validatorIndex, store, importedProofs)
-                : null;
-        SigningKey validatorKey =
-                replacementKey != null ? replacementKey : readKey(validatorKeyFile, Ed25519Keys::createSigningKey);
+        store.checkSecrets();
+        boolean usesKeyFile = keyUri == null && !Files.notExists(validatorKeyFile);
+        SigningKey validatorKey;
+        if (usesKeyFile) {
+            checkPermissions(validatorKeyFile);
+            validatorKey = new KeySource.FileKey(validatorKeyFile).openKey();
+        } else {
+            validatorKey = keyUri != null
+                    ? new KeySource.HsmKey(keyUri).openKey()
+                    : loadReplacementKey(genesis, validatorIndex, store, importedProofs);
+        }
         Bytes publicKey = Bytes.wrap(validatorKey.getPublicKey());
         int genesisIndex = Lists.transform(genesis.members(), GenesisMember::validatorPublicKey)
                 .indexOf(publicKey);
         if (genesisIndex >= 0 && genesisIndex != validatorIndex) {
             throw new ConfigException(
-                    validatorKeyFile,
-                    "genesis_file lists this key at index %s; expected the key for validator_index=%s"
-                            .formatted(genesisIndex, validatorIndex));
+                    "%s: genesis_file lists this key at index %s; expected the key for validator_index=%s"
+                            .formatted(KeySource.select(keyUri, validatorKeyFile), genesisIndex, validatorIndex));
         }
         // Only a validator that knows of later shares or keys can do without those of the genesis.
         boolean needsShares = genesisIndex >= 0
@@ -77,17 +95,23 @@ record CredentialFiles(
         boolean hasShares = validatorIndex < genesis.getValidatorCount()
                 && Files.exists(beaconShareFile)
                 && Files.exists(checkpointShareFile);
-        // The identity in the file belongs to the replaced key.
-        TlsIdentity identity = replacementKey != null
-                ? TlsIdentity.generate(genesis.computeSigningContext(), validatorIndex, replacementKey)
-                : loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0);
+        // The identity in the file would belong to a replaced key, or let a thief of the disk pose as a key in an HSM.
+        TlsIdentity identity = usesKeyFile
+                ? loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0)
+                : TlsIdentity.generate(genesis.computeSigningContext(), validatorIndex, validatorKey);
         if (needsShares && !hasShares) {
             throw new ConfigException(
                     Files.exists(beaconShareFile) ? checkpointShareFile : beaconShareFile,
                     "no such file or directory. If a change has replaced the genesis shares, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
         }
         return new ValidatorCredentials(
-                validatorKey, hasShares ? loadShares(genesis, validatorIndex) : null, identity, epochKeyDirectory);
+                validatorKey,
+                hasShares ? loadShares(wrapper, genesis, validatorIndex) : null,
+                identity,
+                epochKeyDirectory,
+                new GenesisShareFiles(beaconShareFile, checkpointShareFile),
+                store,
+                wrapper);
     }
 
     /** The stored key that the newest known epoch lists. The operator may then destroy validator_key_file. */
@@ -131,11 +155,21 @@ record CredentialFiles(
         }
     }
 
-    private SharePair loadShares(Genesis genesis, int validatorIndex) {
+    private SharePair loadShares(SecretWrapper wrapper, Genesis genesis, int validatorIndex) {
         GenesisMember member = genesis.members().get(validatorIndex);
         return new SharePair(
-                loadShare(beaconShareFile, member.beaconSharePublicKey(), validatorIndex),
-                loadShare(checkpointShareFile, member.checkpointSharePublicKey(), validatorIndex));
+                loadShare(
+                        wrapper,
+                        beaconShareFile,
+                        GenesisShareFiles.BEACON_NAME,
+                        member.beaconSharePublicKey(),
+                        validatorIndex),
+                loadShare(
+                        wrapper,
+                        checkpointShareFile,
+                        GenesisShareFiles.CHECKPOINT_NAME,
+                        member.checkpointSharePublicKey(),
+                        validatorIndex));
     }
 
     private static void checkPermissions(Path file) {
@@ -144,24 +178,23 @@ record CredentialFiles(
         });
     }
 
-    private static SigningKey readKey(Path file, Function<byte[], SigningKey> keyDecoder) {
+    private static Bytes loadShare(
+            SecretWrapper wrapper, Path file, String name, Bytes expectedPublicKey, int validatorIndex) {
         checkPermissions(file);
+        Bytes share = wrapper.readKeyFile(file, name);
+        Bytes publicKey;
         try {
-            return keyDecoder.apply(SecretKeyFile.read(file));
+            publicKey = Bytes.wrap(BlsKeys.createSigningKey(share.toByteArray()).getPublicKey());
         } catch (IllegalArgumentException exception) {
             throw new ConfigException(file, "invalid secret key: " + exception.getMessage(), exception);
         }
-    }
-
-    private static Bytes loadShare(Path file, Bytes expectedPublicKey, int validatorIndex) {
-        Bytes publicKey = Bytes.wrap(readKey(file, BlsKeys::createSigningKey).getPublicKey());
         if (!publicKey.equals(expectedPublicKey)) {
             throw new ConfigException(
                     file,
                     "the key has publicKey=%s; the genesis file expects %s for validator_index=%s"
                             .formatted(publicKey.toHex(), expectedPublicKey.toHex(), validatorIndex));
         }
-        return Bytes.wrap(SecretKeyFile.read(file));
+        return share;
     }
 
     /** The endorsement ties a key that the genesis file does not list to its cluster and index. */

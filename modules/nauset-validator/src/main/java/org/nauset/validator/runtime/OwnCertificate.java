@@ -5,11 +5,19 @@ import com.google.common.collect.Streams;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.X509ExtendedKeyManager;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.SecretStoreException;
+import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
@@ -17,17 +25,24 @@ import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.validator.config.ValidatorConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The certificate that peers and clients see. It is the configured one until the validator has a replacement key. Its TLS
  * key is then generated in memory, because the configured one may be compromised together with the old validator key. Thread-safe.
  */
 final class OwnCertificate {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OwnCertificate.class);
+    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(
+            KeyUnavailableException.RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+
     private final ValidatorConfig config;
     private final SigningContext signingContext;
     private final EpochSecrets secrets;
     private final AdvancedTlsX509KeyManager keyManager;
     private Set<Bytes> endorsingKeys;
+    private volatile @Nullable ChangeState newestChange;
 
     OwnCertificate(ValidatorConfig config, SigningContext signingContext, EpochSecrets secrets) {
         this.config = config;
@@ -39,6 +54,31 @@ final class OwnCertificate {
 
     X509ExtendedKeyManager getKeyManager() {
         return keyManager;
+    }
+
+    /** Updates the certificate on a worker, and repeats that while its keys are unavailable. Only the consensus thread calls it. */
+    void scheduleUpdate(
+            PooledTaskRunner tasks, Supplier<EpochChain> chain, ChangeState change, Runnable changeHandler) {
+        newestChange = change;
+        runUpdate(tasks, chain, change, changeHandler);
+    }
+
+    private void runUpdate(
+            PooledTaskRunner tasks, Supplier<EpochChain> chain, ChangeState change, Runnable changeHandler) {
+        Supplier<Boolean> attempt = () -> {
+            try {
+                return change.equals(newestChange) && updateCertificate(chain.get(), change);
+            } catch (KeyUnavailableException | SecretStoreException exception) {
+                LOGGER.debug("the certificate is not updated yet: {}", exception.getMessage());
+                RETRY_EXECUTOR.execute(() -> runUpdate(tasks, chain, change, changeHandler));
+                return false;
+            }
+        };
+        tasks.runTask(TaskRunner.Priority.BACKGROUND, attempt, hasChanged -> {
+            if (hasChanged) {
+                changeHandler.run();
+            }
+        });
     }
 
     /** Returns whether the certificate has changed. Blocks on the disk. */
@@ -63,8 +103,8 @@ final class OwnCertificate {
         if (publicKeys.equals(endorsingKeys)) {
             return false;
         }
-        endorsingKeys = publicKeys;
         TlsIdentity.generate(signingContext, config.validatorIndex(), keys).updateKeyManager(keyManager);
+        endorsingKeys = publicKeys;
         return true;
     }
 }

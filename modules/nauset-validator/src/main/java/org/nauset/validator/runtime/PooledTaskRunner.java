@@ -14,6 +14,7 @@ final class PooledTaskRunner implements TaskRunner {
     private final Pool criticalPool;
     private final Pool verificationPool;
     private final Pool backgroundPool;
+    private final Pool signingPool;
     private final List<Pool> pools;
     private volatile boolean isStopped;
 
@@ -31,7 +32,8 @@ final class PooledTaskRunner implements TaskRunner {
                 threadPools.createExecutor("background", counts.backgroundThreadCount()),
                 new CallbackQueue(signal::wakeUp),
                 1);
-        pools = List.of(criticalPool, verificationPool, backgroundPool);
+        signingPool = new Pool(threadPools.createExecutor("signing", 1), new CallbackQueue(signal::wakeUp), 1);
+        pools = List.of(criticalPool, signingPool, verificationPool, backgroundPool);
     }
 
     @Override
@@ -40,6 +42,7 @@ final class PooledTaskRunner implements TaskRunner {
             case CRITICAL -> criticalPool;
             case VERIFICATION -> verificationPool;
             case BACKGROUND -> backgroundPool;
+            case SIGNING -> signingPool;
         };
         pool.executor().execute(() -> {
             if (!isStopped) {
@@ -63,6 +66,7 @@ final class PooledTaskRunner implements TaskRunner {
     boolean hasResults() {
         return hasCriticalResults()
                 || !verificationPool.results().isEmpty()
+                || !signingPool.results().isEmpty()
                 || !backgroundPool.results().isEmpty();
     }
 

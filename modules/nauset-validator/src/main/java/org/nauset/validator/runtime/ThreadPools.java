@@ -16,7 +16,15 @@ final class ThreadPools {
 
     /** Every block waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
     private static final Set<String> BLOCK_POOL_NAMES = Set.of(
-            "consensus", "peer", "handshake", "resolver", "critical", "verification", "store-write", "store-sync");
+            "consensus",
+            "peer",
+            "handshake",
+            "resolver",
+            "critical",
+            "signing",
+            "verification",
+            "store-write",
+            "store-sync");
 
     private final Consumer<Throwable> onFailure;
 

@@ -13,7 +13,6 @@ import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
-import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
@@ -25,7 +24,6 @@ import org.nauset.validator.api.ApiContext;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EntryOwners;
-import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.FileSigningWitness;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
@@ -69,7 +67,7 @@ final class ValidatorAssembly {
                 config.threadCounts(), config.inputPollIntervalMillis(), extensions, termination, resources);
         signingContext = config.genesis().computeSigningContext();
         ValidatorCredentials credentials = config.credentials();
-        secretStore = new DirectorySecretStore(credentials.epochKeyDirectory());
+        secretStore = credentials.secretStore();
         secrets = new EpochSecrets(secretStore, schemes, credentials.validatorKey(), credentials.genesisShares());
         certificate = new OwnCertificate(config, signingContext, secrets);
     }
@@ -80,6 +78,8 @@ final class ValidatorAssembly {
         HealthChecks health = new HealthChecks(termination);
         node.startMonitoring(config.network().metricsListenAddress(), health::checkHealth);
         LogStore store = node.openStore(config.storage(), config.genesis(), config.validatorIndex());
+        // The store's lock excludes another process.
+        config.credentials().wrapPlaintextSecrets();
         PooledTaskRunner tasks = node.createTaskRunner();
         PeerTransport transport = createTransport();
         SubmissionQueue submissions = new SubmissionQueue(
@@ -125,14 +125,7 @@ final class ValidatorAssembly {
                 certificate.getKeyManager());
         publisher.setEpochListener((previous, current) -> {
             server.handleEpochChange(previous, current);
-            tasks.runTask(
-                    TaskRunner.Priority.BACKGROUND,
-                    () -> certificate.updateCertificate(runner.getEpochChain(), current.change()),
-                    hasChanged -> {
-                        if (hasChanged) {
-                            transport.renewConnections();
-                        }
-                    });
+            certificate.scheduleUpdate(tasks, runner::getEpochChain, current.change(), transport::renewConnections);
         });
         node.startConsensusThread(runner, tasks, transport, publisher);
 

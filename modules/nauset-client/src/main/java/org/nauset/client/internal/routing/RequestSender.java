@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.envelope.Envelope;
 
 /** Signs the envelopes of the links' requests, which credit covers by then, and sends the requests in their order. */
@@ -16,7 +18,11 @@ final class RequestSender {
             Link.Request request,
             List<RoutedEnvelope> unsignedEnvelopes,
             CompletableFuture<List<Envelope>> signingResult,
-            long startMillis) {}
+            long startMillis) {
+        UnsentRequest withResult(CompletableFuture<List<Envelope>> result) {
+            return new UnsentRequest(link, request, unsignedEnvelopes, result, startMillis);
+        }
+    }
 
     private static final CompletableFuture<List<Envelope>> NO_SIGNATURES = CompletableFuture.completedFuture(List.of());
 
@@ -26,6 +32,7 @@ final class RequestSender {
     private final Queue<UnsentRequest> requests = new ArrayDeque<>();
 
     private boolean wasSigningSlow;
+    private boolean isRetryScheduled;
 
     /** @param eventHandler must cause a call of {@link #sendSignedRequests} */
     RequestSender(GatewayPorts ports, Runnable eventHandler) {
@@ -33,7 +40,6 @@ final class RequestSender {
         this.eventHandler = eventHandler;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // sendSignedRequests throws the failure.
     void addRequest(Link link, Link.Request request) {
         List<RoutedEnvelope> unsigned = new ArrayList<>();
         for (EnvelopeCopy copy : request.copies()) {
@@ -42,13 +48,8 @@ final class RequestSender {
                 unsigned.add(copy.envelope);
             }
         }
-        CompletableFuture<List<Envelope>> result = unsigned.isEmpty()
-                ? NO_SIGNATURES
-                : ports.signEnvelopes(List.copyOf(Lists.transform(unsigned, routed -> routed.envelope)));
+        CompletableFuture<List<Envelope>> result = unsigned.isEmpty() ? NO_SIGNATURES : signEnvelopes(unsigned);
         requests.add(new UnsentRequest(link, request, unsigned, result, ports.getMillis()));
-        if (!result.isDone()) {
-            result.whenComplete((signed, failure) -> ports.scheduleTask(0, eventHandler));
-        }
     }
 
     /** True while the key is slow. What waits meanwhile can still be refused, and can share the next envelope. */
@@ -57,9 +58,13 @@ final class RequestSender {
                 && (wasSigningSlow || nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS);
     }
 
-    /** @throws java.util.concurrent.CompletionException if the key has failed */
+    /** @throws java.util.concurrent.CompletionException if the key has failed for good */
     void sendSignedRequests(long nowMillis) {
         while (!requests.isEmpty() && requests.element().signingResult().isDone()) {
+            if (isKeyUnavailable(requests.element())) {
+                scheduleRetry();
+                return;
+            }
             UnsentRequest unsent = requests.remove();
             List<Envelope> signed = unsent.signingResult().join();
             if (!signed.isEmpty()) {
@@ -79,5 +84,42 @@ final class RequestSender {
                         .sendEnvelopes(envelopes, unsent.request().creditRequest());
             }
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // sendSignedRequests handles the failure.
+    private CompletableFuture<List<Envelope>> signEnvelopes(List<RoutedEnvelope> unsigned) {
+        CompletableFuture<List<Envelope>> result =
+                ports.signEnvelopes(List.copyOf(Lists.transform(unsigned, routed -> routed.envelope)));
+        if (!result.isDone()) {
+            result.whenComplete((signed, failure) -> ports.scheduleTask(0, eventHandler));
+        }
+        return result;
+    }
+
+    private static boolean isKeyUnavailable(UnsentRequest unsent) {
+        return unsent.signingResult().isCompletedExceptionally()
+                && unsent.signingResult()
+                        .handle((signed, failure) -> Throwables.getCausalChain(failure).stream()
+                                .anyMatch(KeyUnavailableException.class::isInstance))
+                        .join();
+    }
+
+    /** The envelopes are signed unchanged, so a signature that was lost on its way from the key differs from none that is sent. */
+    private void scheduleRetry() {
+        if (isRetryScheduled) {
+            return;
+        }
+        isRetryScheduled = true;
+        ports.scheduleTask(KeyUnavailableException.RETRY_DELAY_MILLIS, () -> {
+            isRetryScheduled = false;
+            for (int count = requests.size(); count > 0; count--) {
+                UnsentRequest unsent = requests.remove();
+                requests.add(
+                        isKeyUnavailable(unsent)
+                                ? unsent.withResult(signEnvelopes(unsent.unsignedEnvelopes()))
+                                : unsent);
+            }
+            eventHandler.run();
+        });
     }
 }

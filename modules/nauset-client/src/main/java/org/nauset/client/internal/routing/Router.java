@@ -132,6 +132,11 @@ public final class Router {
                         requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
     }
 
+    /** See {@link RequestSender#isSigningLate}. */
+    public boolean isSigningLate(long nowMillis) {
+        return sender.isSigningLate(nowMillis);
+    }
+
     /**
      * @param envelope unsigned. A step signs it once a link has credit for it, and throws if the key fails.
      * @param isResumed true if an earlier process may have sent it

@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
@@ -34,6 +35,7 @@ import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
+import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.EpochMetadata;
 import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.api.VersionMetadata;
@@ -52,7 +54,12 @@ public final class ClientRuntime implements AutoCloseable {
     /** Together they sign and verify faster than the event loop of one gateway sends. They start on first use. */
     private static final int WORKER_THREAD_COUNT = 4;
 
+    /** They only wait for a remote key. With 100 ms per signature, they still sign 160 full envelopes per second. */
+    private static final int SIGNER_THREAD_COUNT = 16;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+    private record TokenName(Caller caller, TokenAudience audience) {}
 
     private final Genesis genesis;
     private final SigningContext signingContext;
@@ -65,6 +72,8 @@ public final class ClientRuntime implements AutoCloseable {
     private final ExecutorService pairingExecutor = createExecutor(2, "nauset-client-pairing");
 
     private final ExecutorService workerExecutor = createExecutor(WORKER_THREAD_COUNT, "nauset-client-worker");
+    private final ExecutorService signerExecutor = createExecutor(SIGNER_THREAD_COUNT, "nauset-client-signer");
+    private final Map<TokenName, RemoteToken> remoteTokens = new ConcurrentHashMap<>();
 
     /**
      * @param addressOverrides by validator index, in place of the members' client addresses
@@ -97,6 +106,10 @@ public final class ClientRuntime implements AutoCloseable {
 
     public Executor getWorkerExecutor() {
         return workerExecutor;
+    }
+
+    public Executor getSignerExecutor() {
+        return signerExecutor;
     }
 
     public String addRoute(String message) {
@@ -138,16 +151,21 @@ public final class ClientRuntime implements AutoCloseable {
     }
 
     /** The metadata of each call to server, by a client that knows epoch. */
-    public Metadata createHeaders(Credentials credentials, ServerIdentity server, int epoch) {
+    public CallHeaders createHeaders(Credentials credentials, ServerIdentity server, int epoch) {
         TokenAudience audience = TokenAudience.create(genesis, server.index(), server.publicKey());
+        Supplier<AuthenticationToken> signer =
+                () -> AuthenticationToken.sign(signingContext, credentials.getCaller(), credentials.getKey(), audience);
         Metadata headers = new Metadata();
-        headers.put(
-                AuthenticationToken.METADATA_KEY,
-                AuthenticationToken.sign(signingContext, credentials.getCaller(), credentials.getKey(), audience)
-                        .encode());
+        RemoteToken lateToken = null;
+        if (credentials.getKey().isRemote()) {
+            lateToken = remoteTokens.computeIfAbsent(
+                    new TokenName(credentials.getCaller(), audience), name -> new RemoteToken(signer, signerExecutor));
+        } else {
+            headers.put(AuthenticationToken.METADATA_KEY, signer.get().encode());
+        }
         EpochMetadata.writeEpoch(headers, epoch);
         VersionMetadata.writeNewestVersion(headers);
-        return headers;
+        return new CallHeaders(headers, lateToken);
     }
 
     @Override
@@ -157,6 +175,7 @@ public final class ClientRuntime implements AutoCloseable {
         handshakeExecutor.shutdown();
         pairingExecutor.shutdown();
         workerExecutor.shutdownNow();
+        signerExecutor.shutdownNow();
     }
 
     private static ExecutorService createExecutor(int threadCount, String poolName) {

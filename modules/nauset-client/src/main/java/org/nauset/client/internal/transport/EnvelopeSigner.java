@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.nauset.client.ClientContext;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.envelope.Envelope;
@@ -30,14 +31,23 @@ final class EnvelopeSigner {
 
     /** Completes on the event loop, after the results of all earlier calls, or fails with the key's exception. */
     CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> envelopes) {
+        if (key.isRemote()) {
+            // A failure does not spread to later calls, because the key may return.
+            return signParts(lastResult.exceptionally(failure -> List.of()), envelopes, 1, context.getSignerExecutor());
+        }
         if (envelopes.size() < TASK_ENVELOPE_COUNT && lastResult.isDone()) {
             lastResult = lastResult.thenApply(previous -> addSignatures(envelopes));
             return lastResult;
         }
-        List<CompletableFuture<List<Envelope>>> parts = Lists.partition(envelopes, TASK_ENVELOPE_COUNT).stream()
-                .map(part -> CompletableFuture.supplyAsync(() -> addSignatures(part), context.getWorkerExecutor()))
+        return signParts(lastResult, envelopes, TASK_ENVELOPE_COUNT, context.getWorkerExecutor());
+    }
+
+    private CompletableFuture<List<Envelope>> signParts(
+            CompletableFuture<?> previousResult, List<Envelope> envelopes, int partSize, Executor executor) {
+        List<CompletableFuture<List<Envelope>>> parts = Lists.partition(envelopes, partSize).stream()
+                .map(part -> CompletableFuture.supplyAsync(() -> addSignatures(part), executor))
                 .toList();
-        lastResult = lastResult.thenCombineAsync(
+        lastResult = previousResult.thenCombineAsync(
                 CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)),
                 (previous, done) ->
                         parts.stream().flatMap(part -> part.join().stream()).toList(),

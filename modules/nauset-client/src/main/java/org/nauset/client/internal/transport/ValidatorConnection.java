@@ -53,7 +53,7 @@ public final class ValidatorConnection implements AutoCloseable {
 
     private final int validatorIndex;
     private final ManagedChannel channel;
-    private final Metadata callHeaders;
+    private final CallHeaders callHeaders;
     private final EpochHandler epochHandler;
 
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -61,7 +61,7 @@ public final class ValidatorConnection implements AutoCloseable {
     private volatile CompletableFuture<?> epochFetch = CompletableFuture.completedFuture(null);
 
     public ValidatorConnection(
-            int validatorIndex, ManagedChannel channel, Metadata callHeaders, EpochHandler epochHandler) {
+            int validatorIndex, ManagedChannel channel, CallHeaders callHeaders, EpochHandler epochHandler) {
         this.validatorIndex = validatorIndex;
         this.channel = channel;
         this.callHeaders = callHeaders;
@@ -254,14 +254,15 @@ public final class ValidatorConnection implements AutoCloseable {
             Consumer<R> messageHandler,
             Consumer<ClientException> endHandler) {
         Metadata headers = new Metadata();
-        headers.merge(callHeaders);
+        headers.merge(callHeaders.metadata());
         // A client inside a gRPC server must not inherit the deadline and cancellation of the call that it serves.
         Context callerContext = Context.ROOT.attach();
         ClientCall<Q, R> call;
         try {
             call = channel.newCall(
                     ResponseMarshaller.wrapMethod(method),
-                    options.withMaxInboundMessageSize(ResponseMarshaller.getMaxResponseBytes(method)));
+                    options.withCallCredentials(callHeaders.lateToken())
+                            .withMaxInboundMessageSize(ResponseMarshaller.getMaxResponseBytes(method)));
         } finally {
             Context.ROOT.detach(callerContext);
         }

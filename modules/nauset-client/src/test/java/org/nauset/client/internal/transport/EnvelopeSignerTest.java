@@ -1,17 +1,23 @@
 package org.nauset.client.internal.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
@@ -19,8 +25,10 @@ import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -95,6 +103,59 @@ class EnvelopeSignerTest {
                     .withThrowableThat()
                     .withMessageContaining("the key is unavailable");
         }
+    }
+
+    @Test
+    void callsARemoteKeyOffTheEventLoopAndOutlastsItsOutages() throws InterruptedException {
+        AtomicBoolean isOffline = new AtomicBoolean(true);
+        Semaphore failures = new Semaphore(0);
+        Set<String> threadNames = ConcurrentHashMap.newKeySet();
+        SigningKey key = new SigningKey() {
+            @Override
+            public byte[] sign(byte[] message) {
+                threadNames.add(Thread.currentThread().getName());
+                if (isOffline.get()) {
+                    failures.release();
+                    throw new KeyUnavailableException("the HSM is offline", null);
+                }
+                return credentials.getKey().sign(message);
+            }
+
+            @Override
+            public byte[] getPublicKey() {
+                return credentials.getKey().getPublicKey();
+            }
+
+            @Override
+            public boolean isRemote() {
+                return true;
+            }
+        };
+        Credentials remote = Credentials.create(CallerRole.GATEWAY, 0, key);
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), remote);
+                Gateway gateway = Gateway.open(
+                        cluster.getContext(),
+                        remote,
+                        GatewaySettings.DEFAULTS,
+                        GatewayStart.FIRST_USE,
+                        receipt -> {})) {
+            assertThatThrownBy(() -> client.getStatus(0)).hasMessageContaining("the HSM is offline");
+            isOffline.set(false);
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 1));
+            List.of(0, 1, 2, 3).forEach(client::getStatus);
+
+            isOffline.set(true);
+            failures.drainPermits();
+            var outcomes = FakeCluster.submitPayloads(gateway, 1, 1);
+            assertThat(failures.tryAcquire(3, FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                    .isTrue();
+            assertThat(client.findReceipt(0)).isPresent();
+            isOffline.set(false);
+
+            FakeCluster.assertAllFinal(outcomes);
+        }
+        assertThat(threadNames).allMatch(name -> name.startsWith("nauset-client-signer"));
+        assertThatThrownBy(() -> remote.deriveRequestSecret(Digest.ZERO)).hasMessageContaining("request_secret_file");
     }
 
     private List<Envelope> createEnvelopes(long firstSequence, long endSequence) {

@@ -1,0 +1,168 @@
+package org.nauset.pkcs11;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.nauset.protocol.file.ConfigException;
+
+/** A loaded PKCS#11 library, on a platform where CK_ULONG and pointers have 64 bits. It is never unloaded. Thread-safe. */
+@SuppressWarnings("restricted")
+final class Pkcs11Library {
+    /** Each with its index in CK_FUNCTION_LIST. */
+    enum Function {
+        C_Initialize(0),
+        C_Finalize(1),
+        C_GetSlotList(4),
+        C_GetTokenInfo(6),
+        C_OpenSession(12),
+        C_CloseSession(13),
+        C_Login(18),
+        C_CreateObject(20),
+        C_DestroyObject(22),
+        C_GetAttributeValue(24),
+        C_FindObjectsInit(26),
+        C_FindObjects(27),
+        C_FindObjectsFinal(28),
+        C_EncryptInit(29),
+        C_Encrypt(30),
+        C_DecryptInit(33),
+        C_Decrypt(34),
+        C_SignInit(42),
+        C_Sign(43),
+        C_GenerateKey(58),
+        C_GenerateKeyPair(59);
+
+        private final int index;
+
+        Function(int index) {
+            this.index = index;
+        }
+    }
+
+    /** The version, and the functions of PKCS#11 2.40. */
+    private static final long FUNCTION_LIST_BYTES = 69 * Long.BYTES;
+
+    private static final long CKF_OS_LOCKING_OK = 2;
+    private static final Map<Path, Pkcs11Library> LIBRARIES = new ConcurrentHashMap<>();
+    private static final Map<Integer, MethodHandle> HANDLES_BY_ARGUMENT_COUNT = new ConcurrentHashMap<>();
+
+    private final MemorySegment functionList;
+    /** PKCS#11 forbids C_Finalize during any other call. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private volatile boolean isInitialized;
+    /** False if the application uses the library too, and has initialized it. */
+    private boolean mayFinalize;
+
+    private long restartCount;
+
+    private Pkcs11Library(Path file) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment entryPoint = SymbolLookup.libraryLookup(file, Arena.global())
+                    .find("C_GetFunctionList")
+                    .orElseThrow(() -> new IllegalArgumentException("it lacks C_GetFunctionList"));
+            MemorySegment result = arena.allocate(ADDRESS);
+            callAddress("C_GetFunctionList", entryPoint, result);
+            functionList = result.get(ADDRESS, 0).reinterpret(FUNCTION_LIST_BYTES);
+        } catch (IllegalArgumentException | Pkcs11Exception exception) {
+            throw new ConfigException(
+                    file, "module-path is no usable PKCS#11 library: " + exception.getMessage(), exception);
+        }
+    }
+
+    static Pkcs11Library loadLibrary(Path file) {
+        return LIBRARIES.computeIfAbsent(file.normalize(), Pkcs11Library::new);
+    }
+
+    /** Runs operation while the library is initialized. Its argument changes whenever all sessions have ended. */
+    <T> T runInitialized(LongFunction<T> operation) {
+        lock.readLock().lock();
+        try {
+            if (!isInitialized) {
+                initializeLibrary();
+            }
+            return operation.apply(restartCount);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    /** The libraries of some network HSMs connect only in C_Initialize, which the next operation then calls. */
+    void finalizeLibrary() {
+        lock.writeLock().lock();
+        try {
+            if (isInitialized && mayFinalize) {
+                restartCount++;
+                tryFunction(Function.C_Finalize, 0L);
+            }
+            isInitialized = false;
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    /** @param arguments each a Long or a MemorySegment */
+    void callFunction(Function function, Object... arguments) {
+        callAddress(function, functionList.getAtIndex(ADDRESS, 1L + function.index), arguments);
+    }
+
+    /** Like {@link #callFunction}, but returns the error code, or 0. */
+    long tryFunction(Function function, Object... arguments) {
+        try {
+            callFunction(function, arguments);
+            return 0;
+        } catch (Pkcs11Exception exception) {
+            return exception.getCode();
+        }
+    }
+
+    private synchronized void initializeLibrary() {
+        if (isInitialized) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            long code =
+                    tryFunction(Function.C_Initialize, arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, CKF_OS_LOCKING_OK, 0));
+            if (code != 0 && code != Pkcs11Exception.ALREADY_INITIALIZED) {
+                throw new Pkcs11Exception(Function.C_Initialize, code);
+            }
+            mayFinalize |= code == 0;
+            isInitialized = true;
+        }
+    }
+
+    private static void callAddress(Object name, MemorySegment function, Object... arguments) {
+        MethodHandle handle = HANDLES_BY_ARGUMENT_COUNT.computeIfAbsent(
+                arguments.length,
+                count -> Linker.nativeLinker()
+                        .downcallHandle(FunctionDescriptor.of(
+                                JAVA_LONG, Collections.nCopies(count, JAVA_LONG).toArray(MemoryLayout[]::new))));
+        Stream<Object> values = Stream.of(arguments)
+                .map(argument -> argument instanceof MemorySegment segment ? segment.address() : argument);
+        long code;
+        try {
+            code = (long) handle.invokeWithArguments(
+                    Stream.concat(Stream.of(function), values).toArray());
+        } catch (Throwable failure) {
+            throw new IllegalStateException("cannot call " + name, failure);
+        }
+        if (code != 0) {
+            throw new Pkcs11Exception(name, code);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package org.nauset.pkcs11;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nauset.protocol.crypto.Ed25519Keys;
+import org.nauset.protocol.crypto.KeyUnavailableException;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.key.Hsm;
+import org.nauset.protocol.key.KeyUri;
+import org.nauset.protocol.key.SecretWrapper;
+
+/** Needs Debian's package softhsm2. The module's POM sets SOFTHSM2_CONF. */
+class Pkcs11HsmTest {
+    private static final Path LIBRARY_FILE = Path.of("/usr/lib/softhsm/libsofthsm2.so");
+    private static final String PIN = "pin 7351";
+    private static final byte[] MESSAGE = "message".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] SEED = Arrays.copyOf(MESSAGE, 32);
+
+    private final Hsm hsm = Hsm.loadImplementation();
+    private final Pkcs11Library library = Pkcs11Library.loadLibrary(LIBRARY_FILE);
+    private KeyUri uri;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void createToken() throws Exception {
+        Files.writeString(Path.of(System.getenv("SOFTHSM2_CONF")), "directories.tokendir = " + directory + "\n");
+        library.finalizeLibrary();
+        String label = UUID.randomUUID().toString().substring(0, 8);
+        Process process = new ProcessBuilder(
+                        "softhsm2-util", "--init-token", "--free", "--label", label, "--pin", PIN, "--so-pin", PIN)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(process.waitFor()).isZero();
+        uri = new KeyUri(new KeyUri.Token(Map.of("token", label), LIBRARY_FILE, directory.resolve("pin")), "key", null);
+        writePin("\uFEFF" + PIN + "\r\n");
+    }
+
+    @Test
+    void generatesAKeyOnce() {
+        assertThat(hsm.findSigningKey(uri)).isNull();
+
+        SigningKey key = hsm.generateSigningKey(uri);
+
+        assertThat(Ed25519Keys.decodeVerifyingKey(key.getPublicKey()).verify(MESSAGE, key.sign(MESSAGE)))
+                .isTrue();
+        assertThat(hsm.generateSigningKey(uri).getPublicKey()).isEqualTo(key.getPublicKey());
+        assertThatThrownBy(() -> hsm.importSigningKey(uri, SEED)).hasMessageContaining("another key with this name");
+    }
+
+    @Test
+    void signsLikeTheKeyFileAndExportsNothing() {
+        SigningKey key = hsm.importSigningKey(uri, SEED);
+
+        assertThat(key.sign(MESSAGE))
+                .isEqualTo(Ed25519Keys.createSigningKey(SEED).sign(MESSAGE));
+        assertThatThrownBy(() -> SessionPool.getPool(uri.token())
+                        .runOperation(session -> session.readAttribute(
+                                session.findObjects(Template.selectPrivateKey(uri))[0], Attribute.VALUE)))
+                .hasMessageContaining("C_GetAttributeValue returned 0x11");
+    }
+
+    @Test
+    void replacesLostSessionsWithoutAFailedCall() {
+        SigningKey key = hsm.importSigningKey(uri, SEED);
+        byte[] expected = key.sign(MESSAGE);
+
+        library.callFunction(Pkcs11Library.Function.C_Finalize, 0L);
+
+        try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
+            List<CompletableFuture<byte[]>> signatures = IntStream.range(0, 400)
+                    .mapToObj(index -> CompletableFuture.supplyAsync(
+                            () -> {
+                                if (index % 50 == 49) {
+                                    library.finalizeLibrary();
+                                }
+                                return key.sign(MESSAGE);
+                            },
+                            executor))
+                    .toList();
+            assertThat(signatures)
+                    .allSatisfy(signature -> assertThat(signature.join()).isEqualTo(expected));
+        }
+    }
+
+    @Test
+    void returnsNoSignatureOfAnotherKeyWithTheSameName() {
+        SigningKey key = hsm.importSigningKey(uri, SEED);
+        SessionPool.getPool(uri.token()).runOperation(session -> {
+            session.destroyObject(session.findObjects(Template.selectPrivateKey(uri))[0]);
+            session.destroyObject(session.findObjects(Template.selectPublicKey(uri))[0]);
+            return session;
+        });
+        hsm.generateSigningKey(uri);
+
+        assertThatThrownBy(() -> key.sign(MESSAGE))
+                .isInstanceOf(KeyUnavailableException.class)
+                .hasMessageContaining("does not match its public key");
+    }
+
+    @Test
+    void sendsARejectedPinOnlyOnce() throws IOException {
+        writePin("wrong 7351");
+        assertThatThrownBy(() -> hsm.findSigningKey(uri))
+                .hasMessageContaining("rejected the PIN in")
+                .hasMessageNotContaining("7351");
+
+        // Without a token, another attempt would have another error.
+        Path configFile = Path.of(System.getenv("SOFTHSM2_CONF"));
+        String settings = Files.readString(configFile);
+        Files.writeString(
+                configFile, "directories.tokendir = " + Files.createDirectory(directory.resolve("empty")) + "\n");
+        assertThatThrownBy(() -> hsm.findSigningKey(uri)).hasMessageContaining("rejected the PIN in");
+
+        writePin(PIN);
+        assertThatThrownBy(() -> hsm.findSigningKey(uri)).hasMessageContaining("tokenCount=0");
+        Files.writeString(configFile, settings);
+        assertThat(hsm.findSigningKey(uri)).isNull();
+    }
+
+    @Test
+    void refusesAPinFileThatEveryoneCanRead() throws IOException {
+        Files.setPosixFilePermissions(uri.token().pinFile(), PosixFilePermissions.fromString("rw-r--r--"));
+
+        assertThatThrownBy(() -> hsm.findSigningKey(uri)).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void namesAMissingLibrary() {
+        KeyUri other = KeyUri.parse("pkcs11:object=key?module-path=missing.so&pin-source=pin", directory);
+
+        assertThatThrownBy(() -> hsm.findSigningKey(other))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("missing.so: module-path");
+    }
+
+    @Test
+    void unwrapsASecretOnlyUnderItsScopeAndNameAndUntilItsKeyIsDestroyed() {
+        SecretWrapper wrapper = new SecretWrapper(uri, "scope");
+        Path file = directory.resolve("shares");
+        Bytes secret = Bytes.wrap(SEED);
+        Bytes wrapped = wrapper.wrapSecret("group", "shares", secret);
+        Bytes otherWrapped = wrapper.wrapSecret("other-group", "shares", secret);
+
+        assertThat(wrapper.unwrapSecret(file, "shares", wrapped)).isEqualTo(secret);
+        assertThatThrownBy(() -> wrapper.unwrapSecret(file, "seed", wrapped)).hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> new SecretWrapper(uri, "other").unwrapSecret(file, "shares", wrapped))
+                .hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> new SecretWrapper(null, "scope").unwrapSecret(file, "shares", wrapped))
+                .hasMessageContaining("key_uri");
+
+        wrapper.destroyKey("group");
+
+        assertThatThrownBy(() -> wrapper.unwrapSecret(file, "shares", wrapped))
+                .hasMessageContaining("lacks the wrapping key");
+        assertThat(wrapper.unwrapSecret(file, "shares", otherWrapped)).isEqualTo(secret);
+    }
+
+    private void writePin(String text) throws IOException {
+        Files.setPosixFilePermissions(
+                Files.writeString(uri.token().pinFile(), text), PosixFilePermissions.fromString("rw-------"));
+    }
+}

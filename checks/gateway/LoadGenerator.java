@@ -37,7 +37,7 @@ import org.nauset.protocol.file.JsonDocuments;
 /**
  * Sends 300-byte payments with random UUID keys to an HTTP gateway on a fixed schedule, and prints their latencies from that
  * schedule. Arguments: PORT TOKEN_FILE RATE WARMUP_SECONDS MEASURED_SECONDS [GATEWAY_CONFIG]. With the last, a plain gateway
- * offers the same load at the same time, and gets a second line.
+ * offers the same load at the same time, and gets a second line. PORT 0 omits the HTTP load.
  */
 public final class LoadGenerator {
     private static final int PAYLOAD_BYTES = 300;
@@ -130,16 +130,16 @@ public final class LoadGenerator {
     }
 
     public static void main(String[] arguments) throws Exception {
-        HttpSender http = new HttpSender(
-                Integer.parseInt(arguments[0]),
-                Files.readString(Path.of(arguments[1])),
-                new ConcurrentLinkedDeque<>(),
-                new Semaphore(MAX_CONNECTION_COUNT));
+        int port = Integer.parseInt(arguments[0]);
         int rate = Integer.parseInt(arguments[2]);
         int warmupCount = rate * Integer.parseInt(arguments[3]);
         int totalCount = warmupCount + rate * Integer.parseInt(arguments[4]);
         List<Load> loads = new ArrayList<>();
-        loads.add(new Load(key -> CompletableFuture.runAsync(() -> http.sendPayment(key), Thread::startVirtualThread), totalCount));
+        if (port != 0) {
+            HttpSender http = new HttpSender(
+                    port, Files.readString(Path.of(arguments[1])), new ConcurrentLinkedDeque<>(), new Semaphore(MAX_CONNECTION_COUNT));
+            loads.add(new Load(key -> CompletableFuture.runAsync(() -> http.sendPayment(key), Thread::startVirtualThread), totalCount));
+        }
         if (arguments.length > 5) {
             loads.add(new Load(openPlainSender(ClientConfig.read(Path.of(arguments[5]))), totalCount));
         }

@@ -27,6 +27,14 @@ public final class ListenOptions {
                 paramLabel = "FILE",
                 description = "Its unencrypted PEM private key.")
         Path keyFile;
+
+        @Option(
+                names = "--tls-client-ca",
+                paramLabel = "FILE",
+                description =
+                        "PEM certificates. Beside the token, callers then need a client certificate that one of them has issued.")
+        @Nullable
+        Path clientAuthorityFile;
     }
 
     @Option(
@@ -47,7 +55,11 @@ public final class ListenOptions {
                         Objects.requireNonNullElse(listenAddress, "127.0.0.1:" + defaultPort)),
                 tlsFiles == null
                         ? null
-                        : new ServerCertificate(tlsFiles.certificateFile, tlsFiles.keyFile, Instant.now()),
+                        : new ServerCertificate(
+                                tlsFiles.certificateFile,
+                                tlsFiles.keyFile,
+                                tlsFiles.clientAuthorityFile,
+                                Instant.now()),
                 HttpServer.MAX_CONNECTION_COUNT);
     }
 }

@@ -81,7 +81,7 @@ public final class GatewayCommand {
                 opened.complete(gateway);
                 server.startServing(new ServiceHandler(new GatewayService(gateway), token));
                 System.err.println("Listening on " + server.getUrl());
-                server.waitForTermination(gateway.waitForTermination());
+                server.waitForTermination(gateway.waitForTermination(), token);
             } finally {
                 opened.cancel(false);
             }

@@ -42,9 +42,10 @@ public final class ReaderCommand {
                 ClientContext context = ClientContext.open(config);
                 ReaderService service = new ReaderService(
                         context, config.readCredentials(context.getGenesis(), CallerRole.READER), keyring)) {
-            server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
+            BearerToken token = BearerToken.readOrCreate(stateDirectory);
+            server.startServing(new ServiceHandler(service, token));
             System.err.println("Listening on " + server.getUrl());
-            server.waitForTermination(service.waitForTermination());
+            server.waitForTermination(service.waitForTermination(), token);
         }
     }
 }

@@ -8,22 +8,28 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.DurableFiles;
 import org.nauset.protocol.file.TextFiles;
 
-/** The secret that callers send in the Authorization header. */
+/** The secrets that callers may send in the Authorization header, one per line of a file that they follow. */
 public final class BearerToken {
     private static final String SCHEME = "Bearer ";
     private static final int SECRET_BYTES = 32;
     private static final int MAX_FILE_BYTES = 1024;
 
-    private final byte[] token;
+    private final ReloadedValue<List<byte[]>> tokens;
 
-    private BearerToken(String token) {
-        this.token = token.getBytes(StandardCharsets.UTF_8);
+    private BearerToken(Path file) {
+        tokens = new ReloadedValue<>(
+                "token",
+                () -> List.of(readFile(file)),
+                (texts, _) -> parseTokens(file, texts.getFirst()),
+                Instant.now());
     }
 
     public static BearerToken readOrCreate(Path stateDirectory) throws IOException {
@@ -33,15 +39,28 @@ public final class BearerToken {
         if (Files.notExists(file)) {
             createFile(stateDirectory, file);
         }
+        return new BearerToken(file);
+    }
+
+    void reloadFile(Instant now) {
+        tokens.reloadFiles(now);
+    }
+
+    private static String readFile(Path file) {
         TextFiles.findPermissionError(file).ifPresent(error -> {
             throw new ConfigException(file, error);
         });
-        String text = TextFiles.readText(file, MAX_FILE_BYTES).strip();
-        if (!text.matches("[A-Za-z0-9._~+/=-]{32,}")) {
+        return TextFiles.readText(file, MAX_FILE_BYTES);
+    }
+
+    private static List<byte[]> parseTokens(Path file, String text) {
+        List<String> lines =
+                text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
+        if (lines.isEmpty() || !lines.stream().allMatch(line -> line.matches("[A-Za-z0-9._~+/=-]{32,}"))) {
             throw new ConfigException(
-                    file, "expected one line of at least 32 ASCII letters, digits or characters of ._~+/=-");
+                    file, "expected lines of at least 32 ASCII letters, digits or characters of ._~+/=-");
         }
-        return new BearerToken(text);
+        return lines.stream().map(line -> line.getBytes(StandardCharsets.UTF_8)).toList();
     }
 
     /** A crash leaves no empty token, and of two concurrent starts the first wins, because a link replaces no file. */
@@ -63,9 +82,15 @@ public final class BearerToken {
     }
 
     boolean matchesHeader(@Nullable String authorization) {
-        return authorization != null
-                && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-                && MessageDigest.isEqual(
-                        token, authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8));
+        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            return false;
+        }
+        byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
+        for (byte[] token : tokens.getValue()) {
+            if (MessageDigest.isEqual(presented, token)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

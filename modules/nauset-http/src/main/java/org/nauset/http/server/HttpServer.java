@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
@@ -34,8 +36,9 @@ public final class HttpServer implements AutoCloseable {
     /** Connections that never send a request must not exclude other callers and the probes. */
     private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
+    private static final String REFUSAL_ATTRIBUTE = "nauset.certificate_refusal";
 
     private final Server server;
     private final ServerConnector connector;
@@ -112,6 +115,9 @@ public final class HttpServer implements AutoCloseable {
                             .getEndPoint()
                             .setIdleTimeout(IDLE_TIMEOUT.toMillis());
                 }
+                if (certificate != null) {
+                    request.setAttribute(REFUSAL_ATTRIBUTE, certificate.findRefusal(request));
+                }
                 // A request that waits for its outcome is not idle.
                 request.addIdleTimeoutListener(timeout -> false);
                 return super.handle(request, response, callback);
@@ -121,13 +127,28 @@ public final class HttpServer implements AutoCloseable {
         server.start();
     }
 
-    /** Follows the certificate's files until termination completes, and throws its failure or the certificate's expiry. */
-    public void waitForTermination(Future<?> termination) throws Exception {
-        while (certificate != null && !termination.isDone()) {
-            certificate.reloadFiles(Instant.now());
-            Thread.sleep(CERTIFICATE_RELOAD_INTERVAL);
+    /** Follows the files of the certificates and of token until termination completes, and throws its failure or the certificate's expiry. */
+    public void waitForTermination(Future<?> termination, BearerToken token) throws Exception {
+        while (true) {
+            try {
+                termination.get(RELOAD_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                return;
+            } catch (TimeoutException stillRunning) {
+                reloadFiles(token);
+            }
         }
-        termination.get();
+    }
+
+    void reloadFiles(BearerToken token) throws Exception {
+        token.reloadFile(Instant.now());
+        if (certificate != null) {
+            certificate.reloadFiles(Instant.now());
+        }
+    }
+
+    /** Returns why the request's client certificate is refused, or null. */
+    static @Nullable String findCertificateRefusal(Request request) {
+        return (String) request.getAttribute(REFUSAL_ATTRIBUTE);
     }
 
     /** Whether the request must not wait, because waiting ones, which their callers may have abandoned, fill the connections. */

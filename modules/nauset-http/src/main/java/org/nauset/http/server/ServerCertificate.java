@@ -15,83 +15,91 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLException;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The listener's certificate chain and private key, which follow their files. For one thread. */
+/** The listener's certificate chain and private key, and the issuers of its callers' certificates, which follow their files. */
 public final class ServerCertificate {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ServerCertificate.class);
     private static final int MAX_FILE_BYTES = 1 << 20;
 
-    private record PemTexts(String chain, String key) {}
-
-    private record Identity(PemTexts texts, JdkSslContext context, Instant expiry) {}
+    private record Identity(JdkSslContext context, Instant expiry) {}
 
     private final Path certificateFile;
     private final Path keyFile;
+    private final @Nullable ClientAuthorities clientAuthorities;
     private final SslContextFactory.Server tlsFactory = new SslContextFactory.Server();
-    private Identity identity;
-    private String loggedError = "";
+    private final ReloadedValue<Identity> identity;
 
-    public ServerCertificate(Path certificateFile, Path keyFile, Instant now) {
+    /** @param clientAuthorityFile if null, callers need no certificate */
+    public ServerCertificate(Path certificateFile, Path keyFile, @Nullable Path clientAuthorityFile, Instant now) {
         this.certificateFile = certificateFile;
         this.keyFile = keyFile;
-        identity = parseIdentity(readFiles(), now);
-        tlsFactory.setSslContext(identity.context().context());
+        clientAuthorities = clientAuthorityFile == null ? null : new ClientAuthorities(clientAuthorityFile, now);
+        identity = new ReloadedValue<>(
+                "tls_certificate",
+                () -> List.of(
+                        TextFiles.readText(certificateFile, MAX_FILE_BYTES),
+                        TextFiles.readText(keyFile, MAX_FILE_BYTES)),
+                (texts, time) -> parseIdentity(texts.get(0), texts.get(1), time),
+                now);
+        tlsFactory.setSslContext(identity.getValue().context().context());
+        // Probes have no certificate, so the handshake cannot require one.
+        tlsFactory.setWantClientAuth(clientAuthorities != null);
     }
 
     SslContextFactory.Server getTlsFactory() {
         return tlsFactory;
     }
 
+    /** Returns why the request's client certificate is refused, or null. */
+    @Nullable
+    String findRefusal(Request request) {
+        return clientAuthorities == null
+                ? null
+                : clientAuthorities.findRefusal(request.getConnectionMetaData()
+                        .getConnection()
+                        .getEndPoint()
+                        .getSslSessionData());
+    }
+
     /**
-     * Serves the files' content to new connections if it is valid. A renewal replaces the two files one after the other, so
-     * invalid content is no failure.
+     * Serves the files' content to new connections if it is valid. For one thread.
      *
      * @throws ConfigException if the served certificate has expired, so that the process ends and a standby takes the journal
      */
     public void reloadFiles(Instant now) throws Exception {
-        try {
-            PemTexts texts = readFiles();
-            if (!texts.equals(identity.texts())) {
-                identity = parseIdentity(texts, now);
-                tlsFactory.reload(
-                        factory -> factory.setSslContext(identity.context().context()));
-                LOGGER.info(
-                        "Serving the renewed tls_certificate={} with not_after={}", certificateFile, identity.expiry());
-            }
-            loggedError = "";
-        } catch (ConfigException exception) {
-            if (!loggedError.equals(exception.getMessage())) {
-                loggedError = String.valueOf(exception.getMessage());
-                LOGGER.warn("Keeping the certificate with not_after={}: {}", identity.expiry(), loggedError);
-            }
+        if (clientAuthorities != null) {
+            clientAuthorities.reloadFile(now);
         }
-        checkExpiry(identity.expiry(), now);
+        if (identity.reloadFiles(now)) {
+            tlsFactory.reload(factory ->
+                    factory.setSslContext(identity.getValue().context().context()));
+        }
+        checkExpiry(identity.getValue().expiry(), now);
     }
 
-    private PemTexts readFiles() {
-        return new PemTexts(
-                TextFiles.readText(certificateFile, MAX_FILE_BYTES), TextFiles.readText(keyFile, MAX_FILE_BYTES));
-    }
-
-    private Identity parseIdentity(PemTexts texts, Instant now) {
+    private Identity parseIdentity(String chain, String key, Instant now) {
         try {
-            JdkSslContext context =
-                    (JdkSslContext) SslContextBuilder.forServer(openText(texts.chain()), openText(texts.key()))
-                            .sslProvider(SslProvider.JDK)
-                            .build();
+            SslContextBuilder builder =
+                    SslContextBuilder.forServer(openText(chain), openText(key)).sslProvider(SslProvider.JDK);
+            if (clientAuthorities != null) {
+                builder.trustManager(clientAuthorities);
+            }
+            JdkSslContext context = (JdkSslContext) builder.build();
             Instant expiry = runHandshake(context).getNotAfter().toInstant();
             checkExpiry(expiry, now);
-            return new Identity(texts, context, expiry);
+            return new Identity(context, expiry);
         } catch (SSLException | IllegalArgumentException exception) {
             throw new ConfigException(
-                    "tls_certificate=" + certificateFile + " or tls_key=" + keyFile + " is invalid", exception);
+                    "tls_certificate=" + certificateFile + " or tls_key=" + keyFile + " is invalid: "
+                            + exception.getMessage(),
+                    exception);
         }
     }
 

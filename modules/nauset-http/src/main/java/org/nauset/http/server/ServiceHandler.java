@@ -99,6 +99,10 @@ public final class ServiceHandler extends Handler.Abstract {
     }
 
     private HttpReply answerServiceRequest(HttpService.Route route, Request request) throws InterruptedException {
+        String certificateRefusal = HttpServer.findCertificateRefusal(request);
+        if (certificateRefusal != null) {
+            return HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal);
+        }
         if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
             return HttpReply.createError(
                     HttpStatus.UNAUTHORIZED_401,

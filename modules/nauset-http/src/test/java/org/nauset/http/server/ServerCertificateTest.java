@@ -70,7 +70,7 @@ class ServerCertificateTest {
     }
 
     private ServerCertificate loadCertificate(Instant now) {
-        return new ServerCertificate(directory.resolve("chain.pem"), directory.resolve("key.pem"), now);
+        return new ServerCertificate(directory.resolve("chain.pem"), directory.resolve("key.pem"), null, now);
     }
 
     private void copyFile(String sourceName, String targetName) throws IOException {

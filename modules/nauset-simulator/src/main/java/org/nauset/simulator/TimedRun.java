@@ -86,24 +86,16 @@ final class TimedRun {
     @Option(names = "--sized-for", description = "Uses the unit limits of a cluster of this many validators.")
     private @Nullable Integer sizingValidatorCount;
 
-    @Option(names = "--link-bytes-per-second", description = "Limits each validator, each way. Default: unlimited.")
-    private long linkBytesPerSecond = SimulatedNetwork.UNLIMITED_RATE;
+    @Option(
+            names = "--scaled-from",
+            description = "Divides the round limits of a cluster of this many validators among the simulated ones.")
+    private @Nullable Integer scalingValidatorCount;
 
     @Option(names = "--uplink-bytes-per-second", description = "Overrides each validator's estimate of its uplink.")
     private long uplinkBytesPerSecond;
 
-    @Option(names = "--unlimited-liar-links", description = "Exempts the liars from --link-bytes-per-second.")
-    private boolean hasUnlimitedLiarLinks;
-
-    @Option(
-            names = "--processing-ms",
-            description = "Maximum delay of each worker task and each fsync; a core step takes up to a quarter of it.")
-    private double processingMillis;
-
-    @Option(
-            names = "--host-cores",
-            description = "Charges CPU time, with this many cores per validator. Runs of one seed then differ.")
-    private @Nullable Double hostCoreCount;
+    @ArgGroup(exclusive = false, heading = "Hosts in timed mode:%n")
+    private TimedHosts hosts = new TimedHosts();
 
     @Option(
             names = "--timeline-ms",
@@ -128,7 +120,7 @@ final class TimedRun {
     /** Prints one JSON line. Latency runs from submission to certification at the submitting validator. */
     void measureLatency(long seed, int validatorCount, PrintWriter output) {
         SimulationContext context = SimulationContext.create(seed, null);
-        CostMeter meter = new CostMeter();
+        CostMeter meter = hosts.createMeter();
         ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
                 SignatureSuite.FAST,
                 ProtocolRules.NEWEST_VERSION,
@@ -146,7 +138,7 @@ final class TimedRun {
                 index -> new ValidatorOptions(
                         createSettings(index),
                         StoreSettings.createDefaults(keys.getGenesis(), index),
-                        createTiming(meter, index, validatorCount + change.getAddedCount()),
+                        hosts.createTiming(meter, index, validatorCount + change.getAddedCount()),
                         ParentOverride.NONE));
         MalformedException.checkRange("--rate", ratePerSecond, 500, 1_000_000);
         MalformedException.checkRange(
@@ -154,17 +146,9 @@ final class TimedRun {
                 payloadBytes,
                 0,
                 keys.getGenesis().parameters().maxPayloadBytes());
-        for (int index = 0; index < cluster.getValidators().size(); index++) {
-            cluster.getNetwork().setSendRate(index, linkBytesPerSecond);
-            cluster.getNetwork().setReceiveRate(index, linkBytesPerSecond);
-        }
         List<SimulatedValidator> submitters = new ArrayList<>(change.scheduleChange(cluster));
         submitters.removeAll(faults.scheduleFaults(cluster, network));
-        for (SimulatedValidator liar :
-                cluster.listValidators(validator -> hasUnlimitedLiarLinks && !validator.isHonest())) {
-            cluster.getNetwork().setSendRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
-            cluster.getNetwork().setReceiveRate(liar.getIndex(), SimulatedNetwork.UNLIMITED_RATE);
-        }
+        hosts.applyLimits(cluster, meter, submitters);
         submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
         cluster.startValidators();
 
@@ -305,19 +289,6 @@ final class TimedRun {
         return submitters.get((int) ((rank - 1) % submitters.size()));
     }
 
-    private ProcessTiming createTiming(CostMeter meter, int validatorIndex, int validatorCount) {
-        long processingMicros = (long) (processingMillis * EventScheduler.MICROS_PER_MILLI);
-        Double coreCount = hostCoreCount;
-        return coreCount == null
-                ? new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros)
-                : new ProcessTiming(
-                        (scheduler, _) ->
-                                new LimitedCpuHost(scheduler, meter, coreCount, validatorIndex, validatorCount),
-                        processingMicros,
-                        0,
-                        processingMicros);
-    }
-
     private static void printTimelineRow(
             SimulationContext context,
             List<SimulatedValidator> validators,
@@ -371,14 +342,15 @@ final class TimedRun {
     }
 
     private ProtocolParameters createParameters(int validatorCount) {
+        int scaledCount = Objects.requireNonNullElse(scalingValidatorCount, validatorCount);
         ProtocolParameters defaults =
-                ProtocolParameters.createDefaults(Objects.requireNonNullElse(sizingValidatorCount, validatorCount));
+                ProtocolParameters.createDefaults(Objects.requireNonNullElse(sizingValidatorCount, scaledCount));
         return new ProtocolParameters(
                 defaults.maxPayloadBytes(),
                 defaults.maxEnvelopeBytes(),
-                defaults.maxUnitBytes(),
-                defaults.maxUnitEnvelopes(),
-                defaults.maxUnitInstructions(),
+                defaults.maxUnitBytes() * scaledCount / validatorCount,
+                defaults.maxUnitEnvelopes() * scaledCount / validatorCount,
+                defaults.maxUnitInstructions() * scaledCount / validatorCount,
                 Objects.requireNonNullElse(fixedVotes, defaults.fixedVotes()),
                 Objects.requireNonNullElse(
                         priorityTierSize,

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.simulator.disk.SimulatedDisk;
+import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.StorageException;
@@ -19,6 +20,8 @@ public final class SimulatedVolume {
     private final SeededRandom random;
     private long capacityBytes = Long.MAX_VALUE;
     private double readErrorProbability;
+    private long syncBytesPerSecond = Long.MAX_VALUE;
+    private long syncedBytes;
 
     SimulatedVolume(SimulatedDisk disk, StoreSettings settings, SeededRandom random) {
         this.disk = disk;
@@ -29,6 +32,17 @@ public final class SimulatedVolume {
 
     public void setExtraDelayMicros(long extraDelayMicros) {
         this.extraDelayMicros = extraDelayMicros;
+    }
+
+    public void setSyncRate(long bytesPerSecond) {
+        syncBytesPerSecond = bytesPerSecond;
+    }
+
+    /** The time to make durable what has been written since the previous call. */
+    long takeSyncMicros() {
+        long newBytes = disk.getWrittenBytes() - syncedBytes;
+        syncedBytes += newBytes;
+        return newBytes * EventScheduler.MICROS_PER_SECOND / syncBytesPerSecond;
     }
 
     public void setFull(boolean isFull) {

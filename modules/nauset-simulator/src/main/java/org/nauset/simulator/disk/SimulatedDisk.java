@@ -46,6 +46,7 @@ public final class SimulatedDisk implements Disk {
     private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
     private final NavigableMap<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+    private long writtenBytes;
     private long capacityBytes = Long.MAX_VALUE;
     private long remainingMutationCount = Long.MAX_VALUE;
     private BooleanSupplier isReadFailing = () -> false;
@@ -92,6 +93,10 @@ public final class SimulatedDisk implements Disk {
     /** A write that would grow the files beyond byteCount stores what fits and fails. */
     public void setCapacityBytes(long byteCount) {
         capacityBytes = byteCount;
+    }
+
+    public long getWrittenBytes() {
+        return writtenBytes;
     }
 
     /** After mutationCount further mutations or syncs, all of them fail until the next crash. */
@@ -256,6 +261,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void write(long offset, Bytes content) throws IOException {
             countMutation();
+            writtenBytes += content.getLength();
             long growthBytes = offset + content.getLength() - getSize();
             int excessBytes = Math.clamp(Math.max(0, growthBytes) - getFreeBytes(), 0, content.getLength());
             file.write(Math.toIntExact(offset), content.slice(0, content.getLength() - excessBytes));

@@ -22,11 +22,30 @@ public final class CostMeter {
     private static final long SHARE_SIGNING_MICROS = 300;
     private static final long BATCHED_SIGNATURE_MICROS = 350;
     private static final long COMBINED_SHARE_MICROS = 65;
+    /** The consensus thread's time on hosts, divided by its inputs and steps. */
+    private static final long FIXED_ACTION_MICROS = 60;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Map<String, Long> counts = new TreeMap<>();
     private final BitSet countedValidators = new BitSet();
+    private final Map<Integer, Double> costFactors = new TreeMap<>();
+    private final boolean hasFixedCosts;
     private long signatureMicros;
+
+    /** @param hasFixedCosts if true, an action costs its signatures and a constant, in place of its CPU time on this machine */
+    public CostMeter(boolean hasFixedCosts) {
+        this.hasFixedCosts = hasFixedCosts;
+    }
+
+    /** Every job of the validator takes costFactor times as long. */
+    public void setCostFactor(int validatorIndex, double costFactor) {
+        costFactors.put(validatorIndex, costFactor);
+    }
+
+    double getCostFactor(int validatorIndex) {
+        return costFactors.getOrDefault(validatorIndex, 1.0);
+    }
 
     /** Returns keys whose operations are charged at the cost of the production schemes. */
     public ClusterKeys decorateKeys(ClusterKeys keys) {
@@ -62,9 +81,13 @@ public final class CostMeter {
         }
     }
 
-    /** Runs action. The result includes its CPU time on this machine, so it differs between runs. */
+    /** Runs action. Without fixed costs, the result includes its CPU time on this machine, so it differs between runs. */
     long measureMicros(Runnable action) {
         signatureMicros = 0;
+        if (hasFixedCosts) {
+            action.run();
+            return signatureMicros + FIXED_ACTION_MICROS;
+        }
         long startNanos = THREADS.getCurrentThreadCpuTime();
         action.run();
         return signatureMicros + (THREADS.getCurrentThreadCpuTime() - startNanos) / 1000;

@@ -61,7 +61,7 @@ public final class LimitedCpuHost implements Host {
             Deque<Job> sequence = readySequences.remove();
             idleThreadCount--;
             busyThreadCount++;
-            long costMicros = sequence.element().costMicros().getAsLong();
+            long costMicros = Math.round(sequence.element().costMicros().getAsLong() * meter.getCostFactor(ownIndex));
             meter.addCount(ownIndex, countName, costMicros);
             scheduler.scheduleAction(Math.round(costMicros * Math.max(1, busyThreadCount / coreCount)), () -> {
                 idleThreadCount++;

@@ -24,17 +24,10 @@ import org.nauset.protocol.unit.UnitReference;
 public final class AcknowledgementHandler {
     /** With a lower gc_depth no unit is heavy, because it could fall below the floor before its acknowledgements arrive. */
     private static final int MIN_GC_DEPTH = 16;
-    /** After f + 1 validators have fetched a unit, its creator's units are heavy for this many heights. */
-    private static final int SUSPICION_HEIGHTS = 256;
     /** Acknowledgements of units that are not admitted are kept up to this many rounds above the highest known one. */
     private static final int MAX_ROUNDS_AHEAD = 24;
     /** A validator that is further behind has missed acknowledgements, and fetches whole rounds from one peer. */
     private static final int MAX_CURRENT_LAG_HEIGHTS = 4;
-
-    /** Acknowledgements travel with the next round's units, or with the one after if they wait for a check. */
-    private static final int PRECEDENT_ROUNDS = 2;
-    /** A unit's size varies with the duration of its round. */
-    private static final int PRECEDENT_SIZE_FACTOR = 3;
 
     private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -56,15 +49,13 @@ public final class AcknowledgementHandler {
     private final UnitGraph graph;
     private final OrderingHistory history;
     private final Callbacks callbacks;
-    private final SizeBudget byteBudget;
-    private final SizeBudget envelopeBudget;
+    private final UnitClassifier classifier;
     private final SlotTable<UnitState> states;
     private final EarlyAcknowledgements earlyItems;
     private final AcknowledgementSender sender;
     private final LinkableUnits linkableUnits;
     private final NeededUnits neededUnits;
     private final SenderWindows windows;
-    private final long[] suspicionEndHeights;
     /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
     private BitSet implicitAcknowledgers = new BitSet();
 
@@ -78,15 +69,13 @@ public final class AcknowledgementHandler {
         this.callbacks = callbacks;
         committee = context.cluster().getCommittee();
         int validatorCount = committee.getValidatorCount();
-        byteBudget = new SizeBudget(validatorCount, UnitSize.computeReferenceBytes(committee));
-        envelopeBudget = new SizeBudget(validatorCount, UnitSize.computeReferenceEnvelopes(committee));
+        classifier = new UnitClassifier(committee, graph);
         states = new SlotTable<>(validatorCount);
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
-        neededUnits = new NeededUnits(context, graph, linkableUnits, this::hasPrecedent);
-        windows = new SenderWindows(context, history);
-        suspicionEndHeights = new long[validatorCount];
+        neededUnits = new NeededUnits(context, graph, linkableUnits, this::isReleasable);
+        windows = new SenderWindows(context, history, classifier);
     }
 
     /** False if unit, which peer has sent, must be dropped for now. */
@@ -102,16 +91,13 @@ public final class AcknowledgementHandler {
     public boolean handleAdmittedUnit(AdmittedUnit unit, boolean isCheckable) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
-        boolean hasExcessBytes = byteBudget.recordSize(creator, unit.getPayloadBytes());
-        UnitSize size = new UnitSize(committee, unit.getPayloadBytes(), unit.getEnvelopeCount());
+        UnitSize size = new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount());
+        UnitClassifier.Excess excess = classifier.recordUnit(reference, size);
         // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
         // rounds.
-        boolean hasUnknownGateway = isCheckable
-                && size.envelopeFraction() > UnitSize.MAX_SMALL_FRACTION
-                && callbacks.hasUnknownGateway(unit);
-        boolean hasExcessEnvelopes = envelopeBudget.recordSize(creator, unit.getEnvelopeCount()) || hasUnknownGateway;
-        boolean isHeavy = (hasExcessBytes || hasExcessEnvelopes || isSuspected(creator))
-                && !size.isSmall()
+        boolean hasUnknownGateway = isCheckable && !classifier.hasFewEnvelopes(size) && callbacks.hasUnknownGateway(unit);
+        boolean hasExcessEnvelopes = excess.inEnvelopes() || hasUnknownGateway;
+        boolean isHeavy = (excess.inBytes() || hasExcessEnvelopes)
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         // A validator that catches up fetches every unit, which is no evidence against creator.
@@ -121,7 +107,7 @@ public final class AcknowledgementHandler {
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
         linkableUnits.addUnit(state);
-        if (size.isSmall()) {
+        if (classifier.isSmall(size)) {
             return false;
         }
         states.addValue(reference.round(), creator, state);
@@ -194,7 +180,7 @@ public final class AcknowledgementHandler {
     /** The payload size of the single-copy unit that peers have acknowledged in slot before its admission here, or 0. */
     public long estimateHeavyBytes(Slot slot) {
         return (long) earlyItems.getHeavySize(slot.round(), slot.creator())
-                * UnitSize.computeReferenceBytes(committee)
+                * committee.parameters().maxUnitBytes()
                 / Acknowledgement.MAX_HEAVY_SIZE;
     }
 
@@ -207,25 +193,11 @@ public final class AcknowledgementHandler {
     }
 
     public int countSuspectedCreators() {
-        return (int) IntStream.range(0, suspicionEndHeights.length)
-                .filter(this::isSuspected)
-                .count();
+        return classifier.countSuspectedCreators();
     }
 
-    private boolean isSuspected(int creator) {
-        return history.getHeight() < suspicionEndHeights[creator];
-    }
-
-    /** True if the creator is not suspected, and one of its last units had a similar size and a quorum. */
-    private boolean hasPrecedent(UnitState state) {
-        UnitReference unit = state.getReference();
-        return !isSuspected(unit.creator())
-                && !state.hasUnknownGateway
-                && LongStream.range(unit.round() - PRECEDENT_ROUNDS, unit.round())
-                        .mapToObj(round -> states.findFirst(round, unit.creator()))
-                        .anyMatch(earlier -> earlier != null
-                                && earlier.hasQuorum
-                                && PRECEDENT_SIZE_FACTOR * earlier.size.getFraction() >= state.size.getFraction());
+    private boolean isReleasable(UnitState state) {
+        return !state.hasUnknownGateway && classifier.isPlausible(state.getReference().creator(), state.size);
     }
 
     private void handleItem(int peer, Acknowledgement.Item item) {
@@ -251,14 +223,14 @@ public final class AcknowledgementHandler {
     private void addAcknowledger(UnitState state, int validator, boolean hasFetched) {
         if (state.addAcknowledger(validator, hasFetched)) {
             if (hasFetched && state.fetchedCount == committee.getFaultBound() + 1) {
-                suspicionEndHeights[state.getReference().creator()] = history.getHeight() + SUSPICION_HEIGHTS;
+                classifier.recordWithholding(state.getReference().creator());
             }
             updateQuorum(state);
         }
     }
 
     private void updateQuorum(UnitState state) {
-        if (state.hasQuorum) {
+        if (state.isDelivered) {
             return;
         }
         BitSet acknowledgers = state.acknowledgers;
@@ -266,7 +238,17 @@ public final class AcknowledgementHandler {
             acknowledgers = (BitSet) acknowledgers.clone();
             acknowledgers.or(implicitAcknowledgers);
         }
-        if (acknowledgers.cardinality() >= committee.getQuorumSize()) {
+        if (acknowledgers.cardinality() < committee.getQuorumSize()) {
+            return;
+        }
+        // A few needless fetches are normal on narrow links.
+        if (state.fetchedCount <= committee.getFaultBound()
+                && acknowledgers.cardinality() - state.fetchedCount
+                        >= committee.getQuorumSize() - committee.getFaultBound() / 3) {
+            state.isDelivered = true;
+            classifier.recordDelivery(state.getReference().creator(), state.size);
+        }
+        if (!state.hasQuorum) {
             state.hasQuorum = true;
             // Liars may have shown this quorum only here, so peers can still need the own acknowledgement.
             addOwnAcknowledgement(state);

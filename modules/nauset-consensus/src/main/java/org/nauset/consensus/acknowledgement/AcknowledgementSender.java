@@ -33,6 +33,7 @@ final class AcknowledgementSender {
 
     private final CoreContext context;
     private final UnitGraph graph;
+    private final int maxUnitBytes;
     /** Both lists are bounded by the admitted units. */
     private final List<SentItem> sentItems = new ArrayList<>();
 
@@ -41,11 +42,12 @@ final class AcknowledgementSender {
     AcknowledgementSender(CoreContext context, UnitGraph graph) {
         this.context = context;
         this.graph = graph;
+        maxUnitBytes = context.cluster().getParameters().maxUnitBytes();
     }
 
     void addUnit(UnitState state) {
         sentItems.add(new SentItem(state, context.getNowMillis()));
-        unsentItems.add(state.createItem());
+        unsentItems.add(state.createItem(maxUnitBytes));
         if (state.awaitsQuorum() || state.isFetched) {
             context.outbox().requestUrgentFlush(URGENT_DELAY_MILLIS);
         } else {
@@ -56,7 +58,7 @@ final class AcknowledgementSender {
     /** The peer may have restarted, or lost the messages of its last connection. */
     void repeatItems(int peer) {
         sendItems(
-                sentItems.stream().map(sent -> sent.state.createItem()).toList(),
+                sentItems.stream().map(sent -> sent.state.createItem(maxUnitBytes)).toList(),
                 message -> context.ports().network().send(peer, message));
     }
 
@@ -69,7 +71,7 @@ final class AcknowledgementSender {
             if (nowMillis >= sent.sentMillis + sent.intervalMillis) {
                 sent.sentMillis = nowMillis;
                 sent.intervalMillis = Math.min(2 * sent.intervalMillis, MAX_REPEAT_INTERVAL_MILLIS);
-                unsentItems.add(sent.state.createItem());
+                unsentItems.add(sent.state.createItem(maxUnitBytes));
                 context.outbox().requestFlush(DELAY_MILLIS);
             }
         }

@@ -10,7 +10,7 @@ import org.nauset.consensus.ordering.OrderingHistory;
 /**
  * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
  * window for its own units, and one for those that it relays, so liars cannot fill the window of an honest peer's own units. Sizes
- * are in reference units; see {@link UnitSize}.
+ * are in reference units; see {@link SizeScale}.
  */
 public final class SenderWindows {
     private static final int WINDOW_SIZE = 8;
@@ -30,9 +30,11 @@ public final class SenderWindows {
 
     private final CoreContext context;
     private final OrderingHistory history;
+    private final UnitClassifier classifier;
     private final List<Window> windows;
 
-    SenderWindows(CoreContext context, OrderingHistory history) {
+    SenderWindows(CoreContext context, OrderingHistory history, UnitClassifier classifier) {
+        this.classifier = classifier;
         this.context = context;
         this.history = history;
         windows = Stream.generate(Window::new)
@@ -46,11 +48,7 @@ public final class SenderWindows {
     }
 
     boolean hasCapacity(int sender, VerifiedUnit unit) {
-        return new UnitSize(
-                                context.cluster().getCommittee(),
-                                unit.unit().payload().getLength(),
-                                unit.envelopes().size())
-                        .isSmall()
+        return classifier.isSmall(new UnitSize(unit.unit().payload().getLength(), unit.envelopes().size()))
                 || !isFull(getWindow(sender, unit.getReference().creator()), WINDOW_SIZE);
     }
 
@@ -77,7 +75,7 @@ public final class SenderWindows {
         double usedSize = 0;
         for (Charge charge : window.charges) {
             if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
-                usedSize += charge.state().size.getFraction();
+                usedSize += classifier.computeWeight(charge.state().size);
             }
         }
         return usedSize >= windowSize

@@ -1,35 +1,120 @@
 package org.nauset.consensus.acknowledgement;
 
 import java.util.Arrays;
+import org.nauset.protocol.genesis.Committee;
 
 /**
- * Divides BUDGET_FACTOR times n times the median size among the creators' newest units, by max-min fairness. f liars cannot
- * raise the median above an honest creator's size. A unit above half the reference size gets no part of the others' shares. Otherwise slow
- * rounds, whose units are larger, would make a flood light, and the flood would keep them slow.
+ * Classifies units by their bytes, or by their envelopes. An ordinary unit has at most twice the median size, which f liars cannot
+ * raise above an honest creator's. A larger one is light if its creator has delivered a similar one to a quorum, and if it fits a
+ * max-min fair share of one budget. See journal/ordinary-units.md.
  */
 final class SizeBudget {
-    private static final int BUDGET_FACTOR = 2;
+    private static final int ORDINARY_MEDIAN_FACTOR = 2;
+    /** A unit's size varies with the duration of its round. */
+    private static final int MAX_GROWTH_FACTOR = 3;
+    /** A creator that is further below the quorum round does not count, so stopped ones do not hold the median down. */
+    private static final int CURRENT_ROUND_COUNT = 3;
 
-    private final int[] newestSizes;
-    private final int referenceSize;
+    private static final double DELIVERY_HALF_LIFE_ROUNDS = 64;
 
-    SizeBudget(int validatorCount, int referenceSize) {
-        newestSizes = new int[validatorCount];
-        this.referenceSize = referenceSize;
+    private static final class Creator {
+        long newestRound = Long.MIN_VALUE;
+        int newestSize;
+        boolean isNewestPlausible;
+        long deliveredRound;
+        double deliveredSize;
     }
 
-    /** Returns true if size exceeds creator's share of the budget. */
-    boolean recordSize(int creator, int size) {
-        newestSizes[creator] = size;
-        if (size <= referenceSize * UnitSize.MAX_SMALL_FRACTION) {
-            return false;
+    private final SizeScale scale;
+    private final int quorumSize;
+    private final Creator[] creators;
+
+    SizeBudget(Committee committee, SizeScale scale) {
+        this.scale = scale;
+        quorumSize = committee.getQuorumSize();
+        creators = new Creator[committee.getValidatorCount()];
+        Arrays.setAll(creators, _ -> new Creator());
+    }
+
+    boolean isSmall(int size) {
+        return size <= scale.smallSize();
+    }
+
+    double computeReferenceFraction(int size) {
+        return (double) size / scale.referenceSize();
+    }
+
+    /** Records an admitted unit. Returns true if size makes it heavy. */
+    boolean recordUnit(int creatorIndex, long round, int size, boolean isSuspected, long quorumRound) {
+        Creator creator = creators[creatorIndex];
+        creator.newestRound = Math.max(creator.newestRound, round);
+        creator.newestSize = size;
+        creator.isNewestPlausible = isPlausible(creatorIndex, size, isSuspected, quorumRound);
+        return !creator.isNewestPlausible || (!isSmall(size) && exceedsShare(size, quorumRound));
+    }
+
+    /** True if size is ordinary, or near the ordinary size or the creator's delivered size. */
+    boolean isPlausible(int creatorIndex, int size, boolean isSuspected, long quorumRound) {
+        if (isSmall(size)) {
+            return true;
         }
-        int[] sortedSizes = newestSizes.clone();
-        Arrays.sort(sortedSizes);
-        long cappedSum = Arrays.stream(sortedSizes)
-                .mapToLong(other -> Math.min(other, size))
-                .sum();
-        long shareSize = (long) BUDGET_FACTOR * sortedSizes[sortedSizes.length / 2];
-        return cappedSum > sortedSizes.length * shareSize || (size > referenceSize / 2 && size > shareSize);
+        long ordinarySize = computeOrdinarySize(computeMedianSize(quorumRound));
+        return isSuspected
+                ? size <= ordinarySize
+                : size
+                        <= Math.max(
+                                2 * ordinarySize,
+                                MAX_GROWTH_FACTOR * computeDeliveredSize(creators[creatorIndex], quorumRound));
+    }
+
+    /** Nearly a quorum has received a unit of size from the creator itself. */
+    void recordDelivery(int creatorIndex, int size, long quorumRound) {
+        Creator creator = creators[creatorIndex];
+        creator.deliveredSize = Math.max(size, computeDeliveredSize(creator, quorumRound));
+        creator.deliveredRound = quorumRound;
+    }
+
+    void forgetDeliveries(int creatorIndex) {
+        creators[creatorIndex].deliveredSize = 0;
+    }
+
+    /** Implausible units take no part of the budget, or liars could use it up at a few validators with units that nobody links. */
+    private boolean exceedsShare(int size, long quorumRound) {
+        long medianSize = computeMedianSize(quorumRound);
+        long ordinarySize = computeOrdinarySize(medianSize);
+        long usedSize = 0;
+        for (Creator creator : creators) {
+            if (creator.isNewestPlausible && isCurrent(creator, quorumRound)) {
+                usedSize += Math.max(0, Math.min(creator.newestSize, size) - ordinarySize);
+            }
+        }
+        return usedSize > scale.referenceSize() + medianSize * creators.length / 2;
+    }
+
+    private long computeOrdinarySize(long medianSize) {
+        return Math.max(scale.smallSize(), ORDINARY_MEDIAN_FACTOR * medianSize);
+    }
+
+    /** Zeros complete a quorum of sizes, so that liars are a minority of them. */
+    private long computeMedianSize(long quorumRound) {
+        int[] sizes = new int[creators.length];
+        int currentCount = 0;
+        for (Creator creator : creators) {
+            if (isCurrent(creator, quorumRound)) {
+                sizes[currentCount++] = creator.newestSize;
+            }
+        }
+        int sizeCount = Math.max(currentCount, quorumSize);
+        Arrays.sort(sizes, 0, sizeCount);
+        return sizes[sizeCount / 2];
+    }
+
+    private static boolean isCurrent(Creator creator, long quorumRound) {
+        return creator.newestRound >= quorumRound - CURRENT_ROUND_COUNT;
+    }
+
+    private static double computeDeliveredSize(Creator creator, long quorumRound) {
+        return creator.deliveredSize
+                * StrictMath.pow(0.5, (quorumRound - creator.deliveredRound) / DELIVERY_HALF_LIFE_ROUNDS);
     }
 }

@@ -8,7 +8,7 @@ import org.nauset.protocol.unit.UnitReference;
 /** An admitted unit, with its classification and its acknowledgements. */
 final class UnitState {
     /** Up to this size, a relay's second copy costs less than the round trip of a fetch. */
-    private static final int MAX_RELAYED_HEAVY_BYTES = 512 << 10;
+    private static final int MAX_RELAYED_HEAVY_BYTES = 256 << 10;
 
     final AdmittedUnit unit;
     final UnitSize size;
@@ -21,6 +21,8 @@ final class UnitState {
     int fetchedCount;
     /** q validators count as having acknowledged the unit. It is never reset. */
     boolean hasQuorum;
+    /** It has that quorum, and nearly q validators have received it from its creator. */
+    boolean isDelivered;
     /** The unit is heavy, and neither a quorum of acknowledgements nor {@link NeededUnits} has released it. */
     boolean isDeferred;
     /** At its admission, the unit had many envelopes, and the gateway of one was not enrolled. */
@@ -56,9 +58,9 @@ final class UnitState {
         return true;
     }
 
-    Acknowledgement.Item createItem() {
-        int heavySize =
-                isSingleCopy() ? (int) Math.ceil(Math.min(1, size.byteFraction()) * Acknowledgement.MAX_HEAVY_SIZE) : 0;
+    Acknowledgement.Item createItem(int maxUnitBytes) {
+        long scaledBytes = (long) Math.min(size.payloadBytes(), maxUnitBytes) * Acknowledgement.MAX_HEAVY_SIZE;
+        int heavySize = isSingleCopy() ? (int) Math.ceilDiv(scaledBytes, maxUnitBytes) : 0;
         return new Acknowledgement.Item(getReference(), isFetched, heavySize);
     }
 }

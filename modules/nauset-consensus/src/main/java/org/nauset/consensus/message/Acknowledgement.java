@@ -13,7 +13,7 @@ import org.nauset.protocol.unit.UnitReference;
  */
 public record Acknowledgement(List<Item> items) implements PeerMessage {
     public static final int MAX_ITEM_COUNT = 1024;
-    /** The heavySize of a unit of the reference size or more. */
+    /** The heavySize of a unit of max_unit_bytes. */
     public static final int MAX_HEAVY_SIZE = 63;
 
     private static final int FETCHED_FLAG = 0x40;

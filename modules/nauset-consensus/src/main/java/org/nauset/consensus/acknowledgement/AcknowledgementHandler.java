@@ -80,8 +80,8 @@ public final class AcknowledgementHandler {
 
     /** False if unit, which peer has sent, must be dropped for now. */
     public boolean hasWindowCapacity(int peer, VerifiedUnit unit) {
-        return windows.hasCapacity(peer, unit)
-                || callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS;
+        return callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS
+                || windows.offerUnit(peer, unit);
     }
 
     /**

@@ -21,11 +21,15 @@ public final class SenderWindows {
     /** A full window still admits one unit at this interval, so it can delay rounds but never stop them. */
     private static final long FULL_WINDOW_INTERVAL_MILLIS = 2000;
 
-    private record Charge(UnitState state, long admittedHeight) {}
+    private record Charge(UnitState state, double size, long admittedHeight) {}
 
     private static final class Window {
         final List<Charge> charges = new ArrayList<>();
         long chargedMillis = Long.MIN_VALUE;
+        /** The size of the units that were dropped since the window last had space. */
+        double droppedSize;
+
+        long pauseEndMillis = Long.MIN_VALUE;
     }
 
     private final CoreContext context;
@@ -47,16 +51,30 @@ public final class SenderWindows {
         return isFull(getWindow(context.getOwnIndex(), context.getOwnIndex()), OWN_WINDOW_SIZE);
     }
 
-    boolean hasCapacity(int sender, VerifiedUnit unit) {
-        return classifier.isSmall(new UnitSize(unit.unit().payload().getLength(), unit.envelopes().size()))
-                || !isFull(getWindow(sender, unit.getReference().creator()), WINDOW_SIZE);
+    /** Returns false if unit must be dropped. */
+    boolean offerUnit(int sender, VerifiedUnit unit) {
+        UnitSize size =
+                new UnitSize(unit.unit().payload().getLength(), unit.envelopes().size());
+        int creator = unit.getReference().creator();
+        Window window = getWindow(sender, creator);
+        if (classifier.isSmall(size) || !isFull(window, WINDOW_SIZE)) {
+            return true;
+        }
+        window.droppedSize += classifier.computeWeight(size);
+        // An honest creator stops at its own window. One that sends a second window would fill the downlink.
+        long nowMillis = context.getNowMillis();
+        if (sender == creator && window.droppedSize > WINDOW_SIZE && nowMillis >= window.pauseEndMillis) {
+            window.pauseEndMillis = nowMillis + FULL_WINDOW_INTERVAL_MILLIS;
+            context.ports().network().pauseReading(sender, FULL_WINDOW_INTERVAL_MILLIS);
+        }
+        return false;
     }
 
     void chargeUnit(UnitState state) {
         if (!history.isOrdered(state.getReference())) {
             Window window = getWindow(
                     state.unit.getArrival().sourcePeer(), state.getReference().creator());
-            window.charges.add(new Charge(state, history.getHeight()));
+            window.charges.add(new Charge(state, classifier.computeWeight(state.size), history.getHeight()));
             window.chargedMillis = context.getNowMillis();
         }
     }
@@ -75,8 +93,11 @@ public final class SenderWindows {
         double usedSize = 0;
         for (Charge charge : window.charges) {
             if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
-                usedSize += classifier.computeWeight(charge.state().size);
+                usedSize += charge.size();
             }
+        }
+        if (usedSize < windowSize) {
+            window.droppedSize = 0;
         }
         return usedSize >= windowSize
                 && !context.ports().parentOverride().ignoresAcknowledgements()

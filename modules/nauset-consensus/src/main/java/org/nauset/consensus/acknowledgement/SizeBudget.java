@@ -40,8 +40,9 @@ final class SizeBudget {
         return size <= scale.smallSize();
     }
 
-    double computeReferenceFraction(int size) {
-        return (double) size / scale.referenceSize();
+    /** In multiples of the reference size, or of the ordinary size if that is larger. */
+    double computeWeight(int size, long quorumRound) {
+        return (double) size / Math.max(scale.referenceSize(), computeOrdinarySize(computeMedianSize(quorumRound)));
     }
 
     /** Records an admitted unit. Returns true if size makes it heavy. */

@@ -30,11 +30,11 @@ final class UnitClassifier {
         return envelopes.isSmall(size.envelopeCount());
     }
 
-    /** In multiples of the reference unit. */
+    /** In multiples of the reference unit, or of the largest ordinary unit if the load makes that larger. */
     double computeWeight(UnitSize size) {
         return Math.max(
-                bytes.computeReferenceFraction(size.payloadBytes()),
-                envelopes.computeReferenceFraction(size.envelopeCount()));
+                bytes.computeWeight(size.payloadBytes(), graph.getQuorumRound()),
+                envelopes.computeWeight(size.envelopeCount(), graph.getQuorumRound()));
     }
 
     /** Call once for each admitted unit. */

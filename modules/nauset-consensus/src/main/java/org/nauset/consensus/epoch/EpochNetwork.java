@@ -59,6 +59,11 @@ public final class EpochNetwork implements PeerNetwork {
     }
 
     @Override
+    public void pauseReading(int peerIndex, long pauseMillis) {
+        network.pauseReading(memberIndexes[peerIndex], pauseMillis);
+    }
+
+    @Override
     public long getReceivedBulkBytes(int peerIndex) {
         return network.getReceivedBulkBytes(memberIndexes[peerIndex]);
     }

@@ -34,6 +34,11 @@ public abstract class ForwardingPeerNetwork implements PeerNetwork {
     }
 
     @Override
+    public void pauseReading(int peerIndex, long pauseMillis) {
+        network.pauseReading(peerIndex, pauseMillis);
+    }
+
+    @Override
     public long getReceivedBulkBytes(int peerIndex) {
         return network.getReceivedBulkBytes(peerIndex);
     }

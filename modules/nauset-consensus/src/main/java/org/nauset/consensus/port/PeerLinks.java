@@ -31,6 +31,9 @@ public interface PeerLinks {
     /** The bytes that can still be queued on the live lane to peerIndex; 0 while the link is down. */
     long getSendCapacityBytes(int peerIndex);
 
+    /** Reads nothing from the live lane of peerIndex for pauseMillis, so that the peer's queue takes the load. It loses no message. */
+    default void pauseReading(int peerIndex, long pauseMillis) {}
+
     /** The bytes ever received on the bulk lane from peerIndex, including those of an incomplete frame. */
     long getReceivedBulkBytes(int peerIndex);
 }

@@ -53,6 +53,11 @@ record FilteredMemberNetwork(MemberNetwork network, ResharingFilter filter) impl
     }
 
     @Override
+    public void pauseReading(int peerIndex, long pauseMillis) {
+        network.pauseReading(peerIndex, pauseMillis);
+    }
+
+    @Override
     public long getReceivedBulkBytes(int peerIndex) {
         return network.getReceivedBulkBytes(peerIndex);
     }

@@ -21,6 +21,7 @@ import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.PeerSet;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.simulator.engine.SimulationContext;
 
@@ -176,6 +177,13 @@ public final class SimulatedNetwork {
             public long getSendCapacityBytes(int peerIndex) {
                 Link link = links[sender][peerIndex];
                 return link.isConnected ? link.liveLane.getFreeBytes() : 0;
+            }
+
+            @Override
+            public void pauseReading(int peerIndex, long pauseMillis) {
+                Lane lane = links[peerIndex][sender].liveLane;
+                lane.changeStallCount(1);
+                context.scheduler().scheduleAfter(pauseMillis * EventScheduler.MICROS_PER_MILLI, () -> lane.changeStallCount(-1));
             }
 
             @Override

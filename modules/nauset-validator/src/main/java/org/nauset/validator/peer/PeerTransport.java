@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -169,6 +170,16 @@ public final class PeerTransport implements NodeTransport {
     public long getSendCapacityBytes(int peerIndex) {
         PeerLink link = findLink(peerIndex, Lane.LIVE);
         return link == null || link.getConnection() == null ? 0 : link.sendQueue.getCapacityBytes();
+    }
+
+    @Override
+    public void pauseReading(int peerIndex, long pauseMillis) {
+        PeerLink link = findLink(peerIndex, Lane.LIVE);
+        if (link != null) {
+            link.statistics.throttleCount.increment();
+            link.pauseReading(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+            link.requestReadUpdate();
+        }
     }
 
     @Override

@@ -512,6 +512,23 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
+        public boolean isCheckable(AdmittedUnit unit) {
+            return !forks.isMuted(unit.getReference().creator())
+                    && !state.getHistory().isOrdered(unit.getReference())
+                    && synchronizer.shouldAttest();
+        }
+
+        @Override
+        public void startVerification(AdmittedUnit unit, boolean needsOwnCheck) {
+            verification.handleAdmittedUnit(unit, needsOwnCheck);
+            load.recordUnit(
+                    unit.getReference().creator(),
+                    unit.getEnvelopeCount(),
+                    unit.getInstructionCount(),
+                    unit.getPayloadBytes());
+        }
+
+        @Override
         public void handleQuorum(UnitReference unit) {
             verification.waiveOwnCheck(unit);
         }
@@ -578,15 +595,7 @@ public final class ConsensusCore implements EpochCore {
                     new BatchUnit(unit.getReference(), header.timestampMillis(), header.strongParentCreators()),
                     unit.getStrongParentDigests(),
                     header.weakParents());
-            boolean isCheckable = !forks.isMuted(header.creator())
-                    && !state.getHistory().isOrdered(unit.getReference())
-                    && synchronizer.shouldAttest();
-            boolean needsOwnCheck = acknowledgements.handleAdmittedUnit(unit, isCheckable);
-            if (isCheckable) {
-                verification.handleAdmittedUnit(unit, needsOwnCheck);
-                load.recordUnit(
-                        header.creator(), unit.getEnvelopeCount(), unit.getInstructionCount(), unit.getPayloadBytes());
-            }
+            acknowledgements.handleAdmittedUnit(unit);
         }
     }
 

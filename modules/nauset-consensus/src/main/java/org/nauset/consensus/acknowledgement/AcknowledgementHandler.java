@@ -29,6 +29,9 @@ public final class AcknowledgementHandler {
     /** A validator that is further behind has missed acknowledgements, and fetches whole rounds from one peer. */
     private static final int MAX_CURRENT_LAG_HEIGHTS = 4;
 
+    /** A validator whose newest unit is further below the quorum round counts as stopped. */
+    private static final int MAX_STOPPED_LAG_ROUNDS = 32;
+
     private static final long POLL_INTERVAL_MILLIS = 100;
 
     /** What acknowledging needs from the rest of the core. The constructor calls none of these. */
@@ -36,6 +39,12 @@ public final class AcknowledgementHandler {
         long getClusterHeight();
 
         boolean hasUnknownGateway(AdmittedUnit unit);
+
+        /** False if this validator does not check the unit's envelopes before it is ordered. */
+        boolean isCheckable(AdmittedUnit unit);
+
+        /** Called at most once for a checkable unit. If needsOwnCheck, that check must end in a call of acknowledgeUnit. */
+        void startVerification(AdmittedUnit unit, boolean needsOwnCheck);
 
         /** The own acknowledgement of unit no longer waits for an own check. */
         void handleQuorum(UnitReference unit);
@@ -49,11 +58,15 @@ public final class AcknowledgementHandler {
     private final UnitGraph graph;
     private final OrderingHistory history;
     private final Callbacks callbacks;
+    /** A few validators are always slow, or fetch a unit needlessly. */
+    private final int toleratedMissCount;
+
     private final UnitClassifier classifier;
     private final SlotTable<UnitState> states;
     private final EarlyAcknowledgements earlyItems;
     private final AcknowledgementSender sender;
     private final LinkableUnits linkableUnits;
+    private final HeavyUnitPacer pacer;
     private final NeededUnits neededUnits;
     private final SenderWindows windows;
     /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
@@ -69,12 +82,14 @@ public final class AcknowledgementHandler {
         this.callbacks = callbacks;
         committee = context.cluster().getCommittee();
         int validatorCount = committee.getValidatorCount();
+        toleratedMissCount = committee.getFaultBound() / 3;
         classifier = new UnitClassifier(committee, graph);
         states = new SlotTable<>(validatorCount);
         earlyItems = new EarlyAcknowledgements(validatorCount);
         sender = new AcknowledgementSender(context, graph);
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
-        neededUnits = new NeededUnits(context, graph, linkableUnits, this::isReleasable);
+        pacer = new HeavyUnitPacer(context, this::processUnit);
+        neededUnits = new NeededUnits(context, graph, linkableUnits, pacer, this::isReleasable);
         windows = new SenderWindows(context, history, classifier);
     }
 
@@ -84,18 +99,14 @@ public final class AcknowledgementHandler {
                 || windows.offerUnit(peer, unit);
     }
 
-    /**
-     * @param isCheckable false if this validator does not check the unit's envelopes before it is ordered
-     * @return true if the caller must check the envelopes, and then call {@link #acknowledgeUnit}
-     */
-    public boolean handleAdmittedUnit(AdmittedUnit unit, boolean isCheckable) {
+    public void handleAdmittedUnit(AdmittedUnit unit) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
         UnitSize size = new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount());
         UnitClassifier.Excess excess = classifier.recordUnit(reference, size);
         // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
         // rounds.
-        boolean hasUnknownGateway = isCheckable && !classifier.hasFewEnvelopes(size) && callbacks.hasUnknownGateway(unit);
+        boolean hasUnknownGateway = !classifier.hasFewEnvelopes(size) && callbacks.isCheckable(unit) && callbacks.hasUnknownGateway(unit);
         boolean hasExcessEnvelopes = excess.inEnvelopes() || hasUnknownGateway;
         boolean isHeavy = (excess.inBytes() || hasExcessEnvelopes)
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
@@ -106,20 +117,23 @@ public final class AcknowledgementHandler {
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
+        state.needsCheck = state.isDeferred && hasExcessEnvelopes;
         linkableUnits.addUnit(state);
         if (classifier.isSmall(size)) {
-            return false;
+            if (callbacks.isCheckable(unit)) {
+                callbacks.startVerification(unit, false);
+            }
+            return;
         }
         states.addValue(reference.round(), creator, state);
         windows.chargeUnit(state);
         earlyItems.visitItems(reference, (peer, hasFetched) -> addAcknowledger(state, peer, hasFetched));
         updateQuorum(state);
-        boolean needsCheck =
-                isCheckable && hasExcessEnvelopes && state.awaitsQuorum() && creator != context.getOwnIndex();
-        if (!needsCheck) {
-            addOwnAcknowledgement(state);
+        if (state.isDeferred) {
+            pacer.addUnit(state);
+        } else {
+            processUnit(state);
         }
-        return needsCheck;
     }
 
     public void acknowledgeUnit(UnitReference unit) {
@@ -160,8 +174,12 @@ public final class AcknowledgementHandler {
             nextPollMillis = context.getNowMillis() + POLL_INTERVAL_MILLIS;
             updateImplicitAcknowledgers();
             sender.repeatItemsIfDue();
+            // After a stall all units are larger, and the first ones arrive before the median shows that.
+            pacer.exemptUnits(state -> classifier.isNearOrdinary(state.size)
+                    || state.getReference().round() < graph.getFloor()
+                    || history.isOrdered(state.getReference()));
         }
-        return neededUnits.releaseUnits();
+        return Math.min(pacer.passDueUnits(), neededUnits.releaseUnits());
     }
 
     /** Call when packets go to every peer anyway. */
@@ -197,7 +215,21 @@ public final class AcknowledgementHandler {
     }
 
     private boolean isReleasable(UnitState state) {
-        return !state.hasUnknownGateway && classifier.isPlausible(state.getReference().creator(), state.size);
+        return !state.hasUnknownGateway
+                && (classifier.isNearOrdinary(state.size) || state.acknowledgers.get(context.getOwnIndex()))
+                && classifier.isPlausible(state.getReference().creator(), state.size);
+    }
+
+    /** Starts the unit's verification, and acknowledges it unless that must wait for a check. */
+    private void processUnit(UnitState state) {
+        boolean isCheckable = state.getReference().round() >= graph.getFloor() && callbacks.isCheckable(state.unit);
+        boolean needsOwnCheck = isCheckable && state.needsCheck && !state.hasQuorum;
+        if (isCheckable) {
+            callbacks.startVerification(state.unit, needsOwnCheck);
+        }
+        if (!needsOwnCheck) {
+            addOwnAcknowledgement(state);
+        }
     }
 
     private void handleItem(int peer, Acknowledgement.Item item) {
@@ -226,7 +258,24 @@ public final class AcknowledgementHandler {
                 classifier.recordWithholding(state.getReference().creator());
             }
             updateQuorum(state);
+            if (state.isDelivered && !state.isConfirmed && countUnconfirmedCreators(state) <= toleratedMissCount) {
+                state.isConfirmed = true;
+                pacer.recordConfirmation(state);
+            }
         }
+    }
+
+    /** The validators that have not acknowledged a copy from the unit's creator, other than those that have stopped. */
+    private int countUnconfirmedCreators(UnitState state) {
+        int count = state.fetchedCount;
+        for (int validator = 0; validator < committee.getValidatorCount(); validator++) {
+            if (!state.acknowledgers.get(validator)
+                    && !implicitAcknowledgers.get(validator)
+                    && graph.getNewestRound(validator) + MAX_STOPPED_LAG_ROUNDS >= graph.getQuorumRound()) {
+                count++;
+            }
+        }
+        return count;
     }
 
     private void updateQuorum(UnitState state) {
@@ -241,10 +290,9 @@ public final class AcknowledgementHandler {
         if (acknowledgers.cardinality() < committee.getQuorumSize()) {
             return;
         }
-        // A few needless fetches are normal on narrow links.
         if (state.fetchedCount <= committee.getFaultBound()
                 && acknowledgers.cardinality() - state.fetchedCount
-                        >= committee.getQuorumSize() - committee.getFaultBound() / 3) {
+                        >= committee.getQuorumSize() - toleratedMissCount) {
             state.isDelivered = true;
             classifier.recordDelivery(state.getReference().creator(), state.size);
         }
@@ -252,6 +300,7 @@ public final class AcknowledgementHandler {
             state.hasQuorum = true;
             // Liars may have shown this quorum only here, so peers can still need the own acknowledgement.
             addOwnAcknowledgement(state);
+            pacer.exemptUnit(state);
             callbacks.handleQuorum(state.getReference());
             linkableUnits.releaseUnit(state);
         }

@@ -7,28 +7,36 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 
 /**
- * Releases heavy units before their acknowledgements if a quorum needs them. With exactly q honest validators, a busy one
- * would otherwise cost every round a second message delay. See journal/link-budget.md.
+ * Shortens the waits of the heavy units that a quorum needs. With exactly q honest validators, a busy one would otherwise cost every
+ * round a second message delay, and one link to a liar's unit would stop the rounds until that unit's turn at the pacer.
  */
 final class NeededUnits {
     private static final long SEARCH_INTERVAL_MILLIS = 10;
-    /** How long a round that deferred units would complete waits for the other creators of the previous round. */
-    private static final long QUORUM_WAIT_MILLIS = 40;
+    /** A round that deferred units would complete takes them out of the pacer after this time, and again at this interval. */
+    private static final long STALL_MILLIS = 300;
 
     private final CoreContext context;
     private final UnitGraph graph;
     private final LinkableUnits linkableUnits;
+    private final HeavyUnitPacer pacer;
     private final Predicate<UnitState> isReleasable;
     private long quorumRound;
-    /** Since when deferred units could complete a round above quorumRound, or Long.MAX_VALUE. */
-    private long neededMillis = Long.MAX_VALUE;
+    /** Long.MAX_VALUE while no round above quorumRound has an admitted quorum. */
+    private long stallMillis = Long.MAX_VALUE;
 
     private long searchMillis = Long.MIN_VALUE;
 
-    NeededUnits(CoreContext context, UnitGraph graph, LinkableUnits linkableUnits, Predicate<UnitState> isReleasable) {
+    /** @param isReleasable true for a unit that may be linked without a quorum of acknowledgements, if no other is expected */
+    NeededUnits(
+            CoreContext context,
+            UnitGraph graph,
+            LinkableUnits linkableUnits,
+            HeavyUnitPacer pacer,
+            Predicate<UnitState> isReleasable) {
         this.context = context;
         this.graph = graph;
         this.linkableUnits = linkableUnits;
+        this.pacer = pacer;
         this.isReleasable = isReleasable;
     }
 
@@ -36,25 +44,30 @@ final class NeededUnits {
     long releaseUnits() {
         if (linkableUnits.getQuorumRound() > quorumRound) {
             quorumRound = linkableUnits.getQuorumRound();
-            neededMillis = Long.MAX_VALUE;
+            stallMillis = Long.MAX_VALUE;
             searchMillis = Long.MIN_VALUE;
         }
         if (graph.getQuorumRound() <= quorumRound) {
             return Long.MAX_VALUE;
         }
         long nowMillis = context.getNowMillis();
+        stallMillis = Math.min(stallMillis, nowMillis + STALL_MILLIS);
         if (nowMillis >= searchMillis) {
             searchMillis = nowMillis + SEARCH_INTERVAL_MILLIS;
-            List<UnitState> neededUnits = new QuorumSearch(context, linkableUnits, isReleasable)
-                    .findDeferredUnits(Math.max(quorumRound, graph.getCertifiedHeight()) + 1, graph.getQuorumRound());
-            if (!neededUnits.isEmpty()) {
-                neededMillis = Math.min(neededMillis, nowMillis);
-                if (nowMillis >= neededMillis + QUORUM_WAIT_MILLIS || !isUnitExpected()) {
-                    neededUnits.forEach(linkableUnits::releaseUnit);
-                }
+            if (!isUnitExpected()) {
+                findDeferredUnits(isReleasable).forEach(linkableUnits::releaseUnit);
+            }
+            if (nowMillis >= stallMillis) {
+                stallMillis = nowMillis + STALL_MILLIS;
+                findDeferredUnits(_ -> true).forEach(pacer::chargeUnit);
             }
         }
         return searchMillis;
+    }
+
+    private List<UnitState> findDeferredUnits(Predicate<UnitState> filter) {
+        return new QuorumSearch(context, linkableUnits, filter)
+                .findDeferredUnits(Math.max(quorumRound, graph.getCertifiedHeight()) + 1, graph.getQuorumRound());
     }
 
     /** True if a creator of the linkable quorum has not delivered its next unit. */

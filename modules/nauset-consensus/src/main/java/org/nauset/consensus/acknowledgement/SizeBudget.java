@@ -10,6 +10,8 @@ import org.nauset.protocol.genesis.Committee;
  */
 final class SizeBudget {
     private static final int ORDINARY_MEDIAN_FACTOR = 2;
+    /** Sizes within this factor count as similar. */
+    private static final long NEAR_FACTOR = 2;
     /** A unit's size varies with the duration of its round. */
     private static final int MAX_GROWTH_FACTOR = 3;
     /** A creator that is further below the quorum round does not count, so stopped ones do not hold the median down. */
@@ -59,13 +61,14 @@ final class SizeBudget {
         if (isSmall(size)) {
             return true;
         }
-        long ordinarySize = computeOrdinarySize(computeMedianSize(quorumRound));
         return isSuspected
-                ? size <= ordinarySize
-                : size
-                        <= Math.max(
-                                2 * ordinarySize,
-                                MAX_GROWTH_FACTOR * computeDeliveredSize(creators[creatorIndex], quorumRound));
+                ? size <= computeOrdinarySize(computeMedianSize(quorumRound))
+                : size <= MAX_GROWTH_FACTOR * computeDeliveredSize(creators[creatorIndex], quorumRound)
+                        || isNearOrdinary(size, quorumRound);
+    }
+
+    boolean isNearOrdinary(int size, long quorumRound) {
+        return size <= NEAR_FACTOR * computeOrdinarySize(computeMedianSize(quorumRound));
     }
 
     /** Nearly a quorum has received a unit of size from the creator itself. */
@@ -79,13 +82,16 @@ final class SizeBudget {
         creators[creatorIndex].deliveredSize = 0;
     }
 
-    /** Implausible units take no part of the budget, or liars could use it up at a few validators with units that nobody links. */
+    /**
+     * Implausible units take no part of the budget, or liars could use it up at a few validators with units that nobody links. Nor do
+     * much larger ones, so a flood of full units leaves the busy honest creators light.
+     */
     private boolean exceedsShare(int size, long quorumRound) {
         long medianSize = computeMedianSize(quorumRound);
         long ordinarySize = computeOrdinarySize(medianSize);
         long usedSize = 0;
         for (Creator creator : creators) {
-            if (creator.isNewestPlausible && isCurrent(creator, quorumRound)) {
+            if (creator.isNewestPlausible && creator.newestSize <= NEAR_FACTOR * size && isCurrent(creator, quorumRound)) {
                 usedSize += Math.max(0, Math.min(creator.newestSize, size) - ordinarySize);
             }
         }

@@ -54,6 +54,12 @@ final class UnitClassifier {
                 && envelopes.isPlausible(creator, size.envelopeCount(), isSuspected, quorumRound);
     }
 
+    /** True if, by the present sizes, such a unit is plausible for any creator that is not suspected. */
+    boolean isNearOrdinary(UnitSize size) {
+        return bytes.isNearOrdinary(size.payloadBytes(), graph.getQuorumRound())
+                && envelopes.isNearOrdinary(size.envelopeCount(), graph.getQuorumRound());
+    }
+
     /** Nearly a quorum has received such a unit from creator itself. */
     void recordDelivery(int creator, UnitSize size) {
         suspectedCreators.clear(creator);

@@ -23,8 +23,14 @@ final class UnitState {
     boolean hasQuorum;
     /** It has that quorum, and nearly q validators have received it from its creator. */
     boolean isDelivered;
+    /** Nearly all validators with a current unit have received it from its creator. */
+    boolean isConfirmed;
     /** The unit is heavy, and neither a quorum of acknowledgements nor {@link NeededUnits} has released it. */
     boolean isDeferred;
+    /** The unit waits in the {@link HeavyUnitPacer}. */
+    boolean isPaced;
+    /** At its admission, the unit had too many envelopes to be acknowledged without an own check. */
+    boolean needsCheck;
     /** At its admission, the unit had many envelopes, and the gateway of one was not enrolled. */
     boolean hasUnknownGateway;
 

@@ -165,7 +165,7 @@ public final class ConsensusCore implements EpochCore {
         forks = new ForkHandler(context, graph, pendingUnits, shareOffenders, new ForkCallbacks());
         deliveries = new DeliveryTracker(context);
         fetcher = new UnitFetcher(
-                context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries, this::estimateHeavyBytes);
+                context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries, this::estimateHeavyBytes, this::hasFullWindow);
         fetchServer = new FetchServer(context, graph, forks.getAlertSender(), forks.getCertificates());
         WorkerBacklog workers = new WorkerBacklog(ports.tasks(), ports.clock());
         beacon = new Beacon(cluster, workers, shareOffenders, workers::getPrefetchRoundCount);
@@ -436,6 +436,10 @@ public final class ConsensusCore implements EpochCore {
 
     private long estimateHeavyBytes(Slot slot) {
         return acknowledgements.estimateHeavyBytes(slot);
+    }
+
+    private boolean hasFullWindow(int peer) {
+        return acknowledgements.hasFullWindow(peer);
     }
 
     private boolean isFaulty(int validatorIndex) {

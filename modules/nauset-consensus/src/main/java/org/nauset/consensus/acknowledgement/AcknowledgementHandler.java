@@ -95,15 +95,19 @@ public final class AcknowledgementHandler {
 
     /** False if unit, which peer has sent, must be dropped for now. */
     public boolean hasWindowCapacity(int peer, VerifiedUnit unit) {
-        return callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS
-                || windows.offerUnit(peer, unit);
+        return isLagging() || windows.offerUnit(peer, unit);
+    }
+
+    /** True if a reply of peer would probably be dropped. */
+    public boolean hasFullWindow(int peer) {
+        return !isLagging() && windows.hasFullWindow(peer);
     }
 
     public void handleAdmittedUnit(AdmittedUnit unit) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
         UnitSize size = new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount());
-        UnitClassifier.Excess excess = classifier.recordUnit(reference, size);
+        UnitClassifier.Excess excess = classifier.recordUnit(creator, size);
         // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
         // rounds.
         boolean hasUnknownGateway = !classifier.hasFewEnvelopes(size) && callbacks.isCheckable(unit) && callbacks.hasUnknownGateway(unit);
@@ -113,7 +117,7 @@ public final class AcknowledgementHandler {
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         // A validator that catches up fetches every unit, which is no evidence against creator.
         boolean isFetched =
-                unit.getArrival().sourcePeer() != creator && reference.round() > callbacks.getClusterHeight();
+                unit.getArrival().sourcePeer() != creator && (reference.round() > callbacks.getClusterHeight() || !isLagging());
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
@@ -212,6 +216,10 @@ public final class AcknowledgementHandler {
 
     public int countSuspectedCreators() {
         return classifier.countSuspectedCreators();
+    }
+
+    private boolean isLagging() {
+        return callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS;
     }
 
     private boolean isReleasable(UnitState state) {

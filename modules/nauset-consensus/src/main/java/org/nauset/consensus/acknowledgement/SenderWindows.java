@@ -51,6 +51,10 @@ public final class SenderWindows {
         return isFull(getWindow(context.getOwnIndex(), context.getOwnIndex()), OWN_WINDOW_SIZE);
     }
 
+    boolean hasFullWindow(int sender) {
+        return isFull(windows.get(2 * sender), WINDOW_SIZE) || isFull(windows.get(2 * sender + 1), WINDOW_SIZE);
+    }
+
     /** Returns false if unit must be dropped. */
     boolean offerUnit(int sender, VerifiedUnit unit) {
         UnitSize size =

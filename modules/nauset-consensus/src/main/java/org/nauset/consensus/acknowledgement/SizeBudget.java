@@ -10,17 +10,24 @@ import org.nauset.protocol.genesis.Committee;
  */
 final class SizeBudget {
     private static final int ORDINARY_MEDIAN_FACTOR = 2;
+    /**
+     * A larger unit is heavy unless it is below half the reference size. Its copies leave the creator one after another, so an early link
+     * would make the last recipients fetch it.
+     */
+    private static final int MAX_LIGHT_MEDIAN_FACTOR = 8;
     /** Sizes within this factor count as similar. */
     private static final long NEAR_FACTOR = 2;
     /** A unit's size varies with the duration of its round. */
     private static final int MAX_GROWTH_FACTOR = 3;
-    /** A creator that is further below the quorum round does not count, so stopped ones do not hold the median down. */
+    /** A creator without a unit in so many rounds does not count, so stopped ones do not hold the median down. */
     private static final int CURRENT_ROUND_COUNT = 3;
 
     private static final double DELIVERY_HALF_LIFE_ROUNDS = 64;
 
     private static final class Creator {
-        long newestRound = Long.MIN_VALUE;
+        /** The quorum round at the admission of its newest unit. */
+        long admittedRound = Long.MIN_VALUE;
+
         int newestSize;
         boolean isNewestPlausible;
         long deliveredRound;
@@ -48,9 +55,9 @@ final class SizeBudget {
     }
 
     /** Records an admitted unit. Returns true if size makes it heavy. */
-    boolean recordUnit(int creatorIndex, long round, int size, boolean isSuspected, long quorumRound) {
+    boolean recordUnit(int creatorIndex, int size, boolean isSuspected, long quorumRound) {
         Creator creator = creators[creatorIndex];
-        creator.newestRound = Math.max(creator.newestRound, round);
+        creator.admittedRound = quorumRound;
         creator.newestSize = size;
         creator.isNewestPlausible = isPlausible(creatorIndex, size, isSuspected, quorumRound);
         return !creator.isNewestPlausible || (!isSmall(size) && exceedsShare(size, quorumRound));
@@ -89,6 +96,9 @@ final class SizeBudget {
     private boolean exceedsShare(int size, long quorumRound) {
         long medianSize = computeMedianSize(quorumRound);
         long ordinarySize = computeOrdinarySize(medianSize);
+        if (size > scale.referenceSize() / 2 && size > MAX_LIGHT_MEDIAN_FACTOR * medianSize) {
+            return true;
+        }
         long usedSize = 0;
         for (Creator creator : creators) {
             if (creator.isNewestPlausible && creator.newestSize <= NEAR_FACTOR * size && isCurrent(creator, quorumRound)) {
@@ -117,7 +127,7 @@ final class SizeBudget {
     }
 
     private static boolean isCurrent(Creator creator, long quorumRound) {
-        return creator.newestRound >= quorumRound - CURRENT_ROUND_COUNT;
+        return creator.admittedRound >= quorumRound - CURRENT_ROUND_COUNT;
     }
 
     private static double computeDeliveredSize(Creator creator, long quorumRound) {

@@ -1,22 +1,25 @@
 package org.nauset.consensus.acknowledgement;
 
-import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.unit.UnitReference;
 
 /** Applies a {@link SizeBudget} to a unit's bytes and one to its envelopes, and tracks which creators withhold their units. */
 final class UnitClassifier {
+    /** A suspicion ends after this many rounds, or with the next delivered unit. */
+    private static final int SUSPICION_ROUNDS = 256;
+
     /** What makes a unit heavy. */
     record Excess(boolean inBytes, boolean inEnvelopes) {}
 
     private final UnitGraph graph;
     private final SizeBudget bytes;
     private final SizeBudget envelopes;
-    private final BitSet suspectedCreators = new BitSet();
+    private final long[] suspicionEndRounds;
 
     UnitClassifier(Committee committee, UnitGraph graph) {
         this.graph = graph;
+        suspicionEndRounds = new long[committee.getValidatorCount()];
         bytes = new SizeBudget(committee, SizeScale.createForBytes(committee));
         envelopes = new SizeBudget(committee, SizeScale.createForEnvelopes(committee));
     }
@@ -38,17 +41,16 @@ final class UnitClassifier {
     }
 
     /** Call once for each admitted unit. */
-    Excess recordUnit(UnitReference unit, UnitSize size) {
-        boolean isSuspected = suspectedCreators.get(unit.creator());
+    Excess recordUnit(int creator, UnitSize size) {
         long quorumRound = graph.getQuorumRound();
         return new Excess(
-                bytes.recordUnit(unit.creator(), unit.round(), size.payloadBytes(), isSuspected, quorumRound),
-                envelopes.recordUnit(unit.creator(), unit.round(), size.envelopeCount(), isSuspected, quorumRound));
+                bytes.recordUnit(creator, size.payloadBytes(), isSuspected(creator), quorumRound),
+                envelopes.recordUnit(creator, size.envelopeCount(), isSuspected(creator), quorumRound));
     }
 
     /** True if, by the present sizes, at most the budget keeps such a unit from being light. */
     boolean isPlausible(int creator, UnitSize size) {
-        boolean isSuspected = suspectedCreators.get(creator);
+        boolean isSuspected = isSuspected(creator);
         long quorumRound = graph.getQuorumRound();
         return bytes.isPlausible(creator, size.payloadBytes(), isSuspected, quorumRound)
                 && envelopes.isPlausible(creator, size.envelopeCount(), isSuspected, quorumRound);
@@ -62,19 +64,23 @@ final class UnitClassifier {
 
     /** Nearly a quorum has received such a unit from creator itself. */
     void recordDelivery(int creator, UnitSize size) {
-        suspectedCreators.clear(creator);
+        suspicionEndRounds[creator] = 0;
         bytes.recordDelivery(creator, size.payloadBytes(), graph.getQuorumRound());
         envelopes.recordDelivery(creator, size.envelopeCount(), graph.getQuorumRound());
     }
 
     /** f + 1 validators have fetched one unit of creator. */
     void recordWithholding(int creator) {
-        suspectedCreators.set(creator);
+        suspicionEndRounds[creator] = graph.getQuorumRound() + SUSPICION_ROUNDS;
         bytes.forgetDeliveries(creator);
         envelopes.forgetDeliveries(creator);
     }
 
     int countSuspectedCreators() {
-        return suspectedCreators.cardinality();
+        return (int) IntStream.range(0, suspicionEndRounds.length).filter(this::isSuspected).count();
+    }
+
+    private boolean isSuspected(int creator) {
+        return graph.getQuorumRound() < suspicionEndRounds[creator];
     }
 }

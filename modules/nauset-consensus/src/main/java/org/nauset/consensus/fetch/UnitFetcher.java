@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,11 +89,15 @@ public final class UnitFetcher {
     private final List<Source> sources;
     private final SlotClaims claims;
     private final HeavySlots heavySlots;
+    private final IntPredicate hasFullWindow;
     private long nextPollMillis;
     private long requestCount;
     private int descentCount;
 
-    /** @param heavyBytes the size of the heavy unit in a slot, or 0 */
+    /**
+     * @param heavyBytes the size of the heavy unit in a slot, or 0
+     * @param hasFullWindow true for a peer whose reply would be dropped for now
+     */
     public UnitFetcher(
             CoreContext context,
             UnitGraph graph,
@@ -100,7 +105,9 @@ public final class UnitFetcher {
             ParentResolver resolver,
             ForkFetchPolicy forkPolicy,
             DeliveryTracker deliveries,
-            ToLongFunction<Slot> heavyBytes) {
+            ToLongFunction<Slot> heavyBytes,
+            IntPredicate hasFullWindow) {
+        this.hasFullWindow = hasFullWindow;
         heavySlots = new HeavySlots(graph, heavyBytes);
         withholding = new WithholdingDetector(context.getValidatorCount(), graph.getStartRound());
         this.forkPolicy = forkPolicy;
@@ -216,7 +223,8 @@ public final class UnitFetcher {
                     && source.request == null
                     && !source.isRetryDelayed(nowMillis, RETRY_DELAY_MILLIS)
                     && (!failedSources.hasFailed(peer) || nowMillis >= oldest.getReceivedMillis() + CLAIM_MILLIS)
-                    && nowMillis >= getFetchMillis(oldest, oldest.findAwaitedSlot())) {
+                    && nowMillis >= getFetchMillis(oldest, oldest.findAwaitedSlot())
+                    && !hasFullWindow.test(peer)) {
                 peersByArrival.put((oldest.getReceivedMillis() - nowMillis) * sources.size() + peer, peer);
             }
         }

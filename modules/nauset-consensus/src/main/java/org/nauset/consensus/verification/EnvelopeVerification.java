@@ -39,14 +39,10 @@ public final class EnvelopeVerification {
     /** Enough to keep the workers busy; the rest waits here, where attestations can still cancel it. */
     private static final int MAX_OPEN_TASK_COUNT = 16;
     /** A task of a heavy pass starts only below this count, so that it delays other checks by few tasks, and leaves cores to the rounds. */
-    private static final int MAX_OPEN_HEAVY_TASK_COUNT = 2;
+    private static final int MAX_OPEN_HEAVY_TASK_COUNT = 1;
     /** About a quarter of a second of one core. Above it, rounds slow to the speed of verification. */
     private static final int BACKLOG_ENVELOPE_COUNT = 8192;
-    /** Obsolete envelopes need no check, but are parsed and stored. Each slows the rounds like this part of a check. */
-    private static final double CHECKS_PER_OBSOLETE_ENVELOPE = 2.0 / 3;
-    /** So many lengthen a round to 256 ms, which leaves the latency far below 3 s. */
-    private static final int MAX_OBSOLETE_COUNT = 3840;
-    /** Attestations are kept this many rounds below the certified height and above the highest round. */
+    /** Attestations are kept from the floor, because a heavy unit may be ordered late, up to this many rounds above the highest. */
     private static final int ATTESTATION_ROUNDS = 24;
     /** An attestation waits at most this long for other packets. Its unit is ordered only after two more own units. */
     private static final long ATTESTATION_DELAY_MILLIS = 250;
@@ -70,9 +66,6 @@ public final class EnvelopeVerification {
     private final BitSet forgers = new BitSet();
     private int assignedEnvelopeCount;
     private int uncheckedCount;
-    /** In the units that were admitted after the newest own one. */
-    private int obsoleteCount;
-
     private int openTaskCount;
     private long verifiedSignatureCount;
 
@@ -104,14 +97,11 @@ public final class EnvelopeVerification {
     /** Starts checking a newly admitted unit if needsOwnCheck or it is assigned here. No decided batch may contain the unit. */
     public void handleAdmittedUnit(AdmittedUnit unit, boolean needsOwnCheck) {
         int creator = unit.getReference().creator();
-        if (creator == settings.validatorIndex()) {
-            obsoleteCount = 0;
-        }
         if (unit.getEnvelopeCount() == 0) {
             return;
         }
         UnitVerdicts verdicts = needsOwnCheck ? createVerdicts(unit) : getVerdicts(unit);
-        int skippedCount = skipObsoleteEnvelopes(verdicts);
+        skipObsoleteEnvelopes(verdicts);
         if (needsOwnCheck) {
             verdicts.isHeavyPass = true;
             verdicts.needsOwnCheck = true;
@@ -121,7 +111,6 @@ public final class EnvelopeVerification {
         if (forgers.get(creator)) {
             return;
         }
-        obsoleteCount = Math.min(obsoleteCount + skippedCount, MAX_OBSOLETE_COUNT);
         boolean isAssigned = !settings.tuning().sharesVerification()
                 || assignment.selectVerifiers(unit.getReference()).get(settings.validatorIndex());
         if (isAssigned
@@ -151,7 +140,7 @@ public final class EnvelopeVerification {
         long nowMillis = ports.clock().getMonotonicMillis();
         long reachedRound = Math.max(graph.getHighestRound(), Math.min(clusterHeight, graph.getCeiling()));
         for (UnitReference unit : attestation.units()) {
-            if (unit.round() >= graph.getCertifiedHeight() - ATTESTATION_ROUNDS
+            if (unit.round() >= graph.getFloor()
                     && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
                 assignment.recordActivity(peer, nowMillis);
                 UnitVerdicts verdicts = attestations.addAttestation(peer, unit) ? findVerdicts(unit) : null;
@@ -218,9 +207,9 @@ public final class EnvelopeVerification {
         }
     }
 
-    /** The envelopes of assigned and of ordered units whose pass has not ended, or a share of the newest obsolete ones if that is more. */
+    /** The envelopes of assigned and of ordered units whose pass has not ended. */
     public int getUncheckedCount() {
-        return Math.max(uncheckedCount, (int) (CHECKS_PER_OBSOLETE_ENVELOPE * obsoleteCount));
+        return uncheckedCount;
     }
 
     public boolean isBacklogged() {
@@ -238,7 +227,7 @@ public final class EnvelopeVerification {
 
     public void pruneCertified() {
         verdictsByUnit.removeBelow(graph.getFloor());
-        attestations.pruneBelow(graph.getCertifiedHeight() - ATTESTATION_ROUNDS);
+        attestations.pruneBelow(graph.getFloor());
         assignment.decayMissScores();
     }
 
@@ -265,21 +254,17 @@ public final class EnvelopeVerification {
     /**
      * Repeats cost a liar nothing, so they must cost no check. Counting them as valid, also in an attestation, changes no block:
      * the unit is executed after the present state, on every validator. Below the floor, the history cannot show that.
-     * Returns their number.
      */
-    private int skipObsoleteEnvelopes(UnitVerdicts verdicts) {
+    private void skipObsoleteEnvelopes(UnitVerdicts verdicts) {
         if (verdicts.isAllValid() || verdicts.unit.getReference().round() < graph.getFloor()) {
-            return 0;
+            return;
         }
-        int skippedCount = 0;
         List<Envelope> envelopes = graph.loadEnvelopes(verdicts.unit);
         for (int index = 0; index < envelopes.size(); index++) {
             if (registry.isObsolete(envelopes.get(index))) {
                 verdicts.markValid(index);
-                skippedCount++;
             }
         }
-        return skippedCount;
     }
 
     private UnitVerdicts createVerdicts(AdmittedUnit unit) {

@@ -24,6 +24,8 @@ import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.simulator.engine.EventScheduler;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
 
 /** Heavy units: when they are linked, fetched and dropped. */
 class AcknowledgedParentsTest {
@@ -110,7 +112,24 @@ class AcknowledgedParentsTest {
         long elapsedSeconds =
                 (cluster.simulation.getContext().getNowMicros() - startMicros) / EventScheduler.MICROS_PER_SECOND;
         assertThat(elapsedSeconds).isLessThan(10);
-        assertThat(admittedRounds).hasSizeBetween(10, 9 + (int) elapsedSeconds / 2);
+        // The creator's own connection is no longer read by the time that its window reopens.
+        assertThat(admittedRounds).hasSizeBetween(sender == 5 ? 9 : 10, 9 + (int) elapsedSeconds / 2);
+    }
+
+    @Test
+    void creatorThatOverflowsItsWindowIsNotReadForAWhile() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        int[] deliveredCount = {0};
+        cluster.observeDeliveries(delivery -> deliveredCount[0] += isFullUnit(delivery.message()) ? 1 : 0);
+
+        for (int count = 0; count < 25; count++) {
+            liar.network.send(0, signFullUnit(cluster, liar));
+        }
+
+        // Nine units fill the window, and nine more overflow it.
+        assertThat(deliveredCount[0]).isEqualTo(18);
+        cluster.waitUntil("the end of the pause", () -> deliveredCount[0] == 25);
     }
 
     @Test
@@ -200,7 +219,8 @@ class AcknowledgedParentsTest {
     @Test
     void creatorIsSuspectedForAWhileAfterMoreThanFValidatorsHaveFetchedItsLightUnit() {
         ScriptedCluster cluster = startCluster(_ -> {});
-        List<Integer> creators = List.of(0, 1, 2, 3);
+        // The units of 25 kB are light, although they are not ordinary.
+        List<Integer> creators = List.of(3);
         cluster.runByteLoad(1000, 500, creators);
         assertThat(cluster.getStatus(0).suspectedCreatorCount()).isZero();
 
@@ -214,6 +234,49 @@ class AcknowledgedParentsTest {
         assertThat(cluster.getStatus(1).newestRounds().get(3)).isLessThan(cluster.getReportedHeight() - 15);
         cluster.dropDeliveries(_ -> false);
         cluster.waitUntilAll("the end of the suspicion", status -> status.suspectedCreatorCount() == 0);
+    }
+
+    /** A message takes 60 ms, so a round that waited for acknowledgements would take 140 ms. */
+    @Test
+    void ordinaryUnitsOfASuspectedCreatorCostNoSecondMessageDelay() {
+        ScriptedCluster cluster = startCluster(script -> script.delayModel = (_, _) -> 60_000);
+        List<Integer> creators = List.of(0, 1, 2, 3);
+        cluster.dropDeliveries(delivery ->
+                delivery.sender() == 3 && delivery.recipient() != 0 && delivery.message() instanceof UnitMessage);
+        cluster.runByteLoad(2000, 1600, creators);
+        assertThat(cluster.getStatus(1).suspectedCreatorCount()).isEqualTo(1);
+        cluster.dropDeliveries(_ -> false);
+        cluster.stopValidator(2);
+        cluster.runByteLoad(1000, 1200, List.of(0, 1, 3));
+        long round = cluster.getStatus(1).quorumRound();
+
+        cluster.runByteLoad(3000, 1200, List.of(0, 1, 3));
+
+        assertThat(cluster.getStatus(1).quorumRound() - round).isGreaterThan(45);
+    }
+
+    /** The liar sends every unit to f + 1 honest validators, and completes their quorum. The third must fetch what they link. */
+    @Test
+    void floodThatAQuorumAcknowledgesIsLinkedAtALimitedRate() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.maxUnitEnvelopes = 2048;
+            script.lies = List.of(
+                    Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD_INSTRUCTIONS, List.of(3), 2),
+                    Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.WITHHOLD, List.of(3), 2)
+                            .withRecipients(2, /* sharesRecipients= */ true));
+        });
+        Set<UnitReference> relayedUnits = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() != 3 && isFullUnit(delivery.message())) {
+                relayedUnits.add(((UnitMessage) delivery.message()).unit().getReference());
+            }
+        });
+
+        cluster.runByteLoad(3000, 100, List.of(0, 1, 2));
+
+        // 8,000 signatures per second are 12 such units, and the cluster has 60 rounds.
+        assertThat(relayedUnits).hasSizeBetween(5, 15);
+        assertThat(cluster.getStatus(2).quorumRound()).isGreaterThan(50);
     }
 
     /** A message takes 60 ms, so a round that waited for acknowledgements would take 140 ms. */
@@ -246,7 +309,7 @@ class AcknowledgedParentsTest {
     void unitWithAnUnknownGatewayIsHeavyAtAnyLoad() {
         ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
         long round = cluster.pauseRounds();
-        for (int count = 0; count < 3 * 40; count++) {
+        for (int count = 0; count < 3 * 80; count++) {
             cluster.submitEnvelope(count % 3, cluster.signInstructions(2L * count, ""));
         }
         cluster.limitRounds(round + 1);
@@ -260,7 +323,7 @@ class AcknowledgedParentsTest {
                 0,
                 List.of(Bytes.EMPTY));
         ByzantinePeer liar = cluster.getByzantinePeer(3);
-        UnitMessage unit = liar.signUnit(round + 1, UnitPayload.encode(Collections.nCopies(20, envelope)));
+        UnitMessage unit = liar.signUnit(round + 1, UnitPayload.encode(Collections.nCopies(70, envelope)));
         liar.network.broadcast(unit);
         cluster.runFor(20);
         cluster.resumeRounds();

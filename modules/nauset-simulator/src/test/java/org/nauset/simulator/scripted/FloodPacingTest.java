@@ -60,13 +60,13 @@ class FloodPacingTest {
     @MethodSource("listFloods")
     void roundsDoNotOutrunTheSignatureChecks(List<FaultAction> actions) {
         for (long seed = 1; seed <= 5; seed++) {
-            assertThat(measureMaxLagRounds(startFlood(seed, actions, Map.of()), actions))
+            assertThat(measureMaxLagRounds(startFlood(seed, actions, Map.of())))
                     .as("seed=%d", seed)
                     .isLessThanOrEqualTo(6);
         }
     }
 
-    private static long measureMaxLagRounds(ScriptedCluster cluster, List<FaultAction> actions) {
+    private static long measureMaxLagRounds(ScriptedCluster cluster) {
         long startRound = cluster.getStatus(FLOODER_COUNT).quorumRound();
         long maxLagRounds = 0;
         for (int sequence = 600; sequence < 900; sequence += 10) {
@@ -75,12 +75,8 @@ class FloodPacingTest {
             maxLagRounds = Math.max(maxLagRounds, status.quorumRound() - status.certifiedHeight());
         }
         long roundCount = cluster.getStatus(FLOODER_COUNT).quorumRound() - startRound;
-        if (actions.contains(FaultAction.FLOOD_INSTRUCTIONS)) {
-            // These units are linked only after their checks, so they slow no round.
-            assertThat(roundCount).isGreaterThan(40L);
-        } else {
-            assertThat(roundCount).isBetween(12L, 40L);
-        }
+        // The flooders' units are linked only after their checks, and at a limited rate, so they slow no round.
+        assertThat(roundCount).isGreaterThan(40L);
         return maxLagRounds;
     }
 }

@@ -60,7 +60,10 @@ final class SizeBudget {
         creator.admittedRound = quorumRound;
         creator.newestSize = size;
         creator.isNewestPlausible = isPlausible(creatorIndex, size, isSuspected, quorumRound);
-        return !creator.isNewestPlausible || (!isSmall(size) && exceedsShare(size, quorumRound));
+        // Under a high load, relaying even the ordinary units of f withholders would slow the rounds.
+        return !creator.isNewestPlausible
+                || (isSuspected && size > NEAR_FACTOR * scale.smallSize())
+                || (!isSmall(size) && exceedsShare(size, quorumRound));
     }
 
     /** True if size is ordinary, or near the ordinary size or the creator's delivered size. */

@@ -8,8 +8,11 @@ final class UplinkBudget {
     /** A proxy fills its uplink up to this part, so that q proxies can carry what n validators carry at OWN_FRACTION. */
     private static final double PROXY_FRACTION = 0.7;
 
-    /** A validator keeps at least this multiple of the mean load, because forwarding cannot relieve a whole cluster. */
-    private static final double MIN_RELATIVE_LOAD = 1.25;
+    /**
+     * A validator keeps at least this multiple of the mean load, because forwarding cannot relieve a whole cluster. It is about n / q,
+     * so f empty creators do not make an average one forward.
+     */
+    private static final double MIN_RELATIVE_LOAD = 1.5;
 
     /**
      * A slower round gives a unit no more of the uplink. With exactly q validators each round waits for the largest unit, so a budget

@@ -1,6 +1,6 @@
 # A budget for heavy units that a peer lacks
 
-This continues [acknowledged parents](acknowledged-parents.md). The budget was built, failed on hosts, and was removed; `e022a691` has its last version.
+[Ordinary units](ordinary-units.md) replaces the rules that remained. This continues [acknowledged parents](acknowledged-parents.md). The budget was built, failed on hosts, and was removed; `e022a691` has its last version.
 
 ## Problems
 

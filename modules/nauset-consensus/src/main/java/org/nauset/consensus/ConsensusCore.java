@@ -165,7 +165,14 @@ public final class ConsensusCore implements EpochCore {
         forks = new ForkHandler(context, graph, pendingUnits, shareOffenders, new ForkCallbacks());
         deliveries = new DeliveryTracker(context);
         fetcher = new UnitFetcher(
-                context, graph, pendingUnits, resolver, forks.getFetchPolicy(), deliveries, this::estimateHeavyBytes, this::hasFullWindow);
+                context,
+                graph,
+                pendingUnits,
+                resolver,
+                forks.getFetchPolicy(),
+                deliveries,
+                this::estimateHeavyBytes,
+                this::hasFullWindow);
         fetchServer = new FetchServer(context, graph, forks.getAlertSender(), forks.getCertificates());
         WorkerBacklog workers = new WorkerBacklog(ports.tasks(), ports.clock());
         beacon = new Beacon(cluster, workers, shareOffenders, workers::getPrefetchRoundCount);

@@ -23,7 +23,9 @@ final class TimedHosts {
             description = "Charges CPU time, with this many cores per validator. Runs of one seed then differ.")
     private @Nullable Double coreCount;
 
-    @Option(names = "--fixed-costs", description = "--host-cores charges constants, so that runs of one seed are equal.")
+    @Option(
+            names = "--fixed-costs",
+            description = "--host-cores charges constants, so that runs of one seed are equal.")
     private boolean hasFixedCosts;
 
     @Option(names = "--disk-bytes-per-second", description = "What an fsync makes durable. Default: unlimited.")

@@ -1,8 +1,6 @@
 package org.nauset.consensus.acknowledgement;
 
 import java.util.BitSet;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
@@ -110,14 +108,15 @@ public final class AcknowledgementHandler {
         UnitClassifier.Excess excess = classifier.recordUnit(creator, size);
         // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
         // rounds.
-        boolean hasUnknownGateway = !classifier.hasFewEnvelopes(size) && callbacks.isCheckable(unit) && callbacks.hasUnknownGateway(unit);
+        boolean hasUnknownGateway =
+                !classifier.hasFewEnvelopes(size) && callbacks.isCheckable(unit) && callbacks.hasUnknownGateway(unit);
         boolean hasExcessEnvelopes = excess.inEnvelopes() || hasUnknownGateway;
         boolean isHeavy = (excess.inBytes() || hasExcessEnvelopes)
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         // A validator that catches up fetches every unit, which is no evidence against creator.
-        boolean isFetched =
-                unit.getArrival().sourcePeer() != creator && (reference.round() > callbacks.getClusterHeight() || !isLagging());
+        boolean isFetched = unit.getArrival().sourcePeer() != creator
+                && (reference.round() > callbacks.getClusterHeight() || !isLagging());
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
         state.hasUnknownGateway = hasUnknownGateway;
@@ -299,8 +298,7 @@ public final class AcknowledgementHandler {
             return;
         }
         if (state.fetchedCount <= committee.getFaultBound()
-                && acknowledgers.cardinality() - state.fetchedCount
-                        >= committee.getQuorumSize() - toleratedMissCount) {
+                && acknowledgers.cardinality() - state.fetchedCount >= committee.getQuorumSize() - toleratedMissCount) {
             state.isDelivered = true;
             classifier.recordDelivery(state.getReference().creator(), state.size);
         }

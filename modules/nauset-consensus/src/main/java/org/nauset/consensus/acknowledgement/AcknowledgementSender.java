@@ -58,7 +58,9 @@ final class AcknowledgementSender {
     /** The peer may have restarted, or lost the messages of its last connection. */
     void repeatItems(int peer) {
         sendItems(
-                sentItems.stream().map(sent -> sent.state.createItem(maxUnitBytes)).toList(),
+                sentItems.stream()
+                        .map(sent -> sent.state.createItem(maxUnitBytes))
+                        .toList(),
                 message -> context.ports().network().send(peer, message));
     }
 

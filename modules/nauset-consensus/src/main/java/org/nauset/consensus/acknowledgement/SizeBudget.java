@@ -104,7 +104,9 @@ final class SizeBudget {
         }
         long usedSize = 0;
         for (Creator creator : creators) {
-            if (creator.isNewestPlausible && creator.newestSize <= NEAR_FACTOR * size && isCurrent(creator, quorumRound)) {
+            if (creator.isNewestPlausible
+                    && creator.newestSize <= NEAR_FACTOR * size
+                    && isCurrent(creator, quorumRound)) {
                 usedSize += Math.max(0, Math.min(creator.newestSize, size) - ordinarySize);
             }
         }

@@ -77,7 +77,9 @@ final class UnitClassifier {
     }
 
     int countSuspectedCreators() {
-        return (int) IntStream.range(0, suspicionEndRounds.length).filter(this::isSuspected).count();
+        return (int) IntStream.range(0, suspicionEndRounds.length)
+                .filter(this::isSuspected)
+                .count();
     }
 
     private boolean isSuspected(int creator) {

@@ -140,8 +140,7 @@ public final class EnvelopeVerification {
         long nowMillis = ports.clock().getMonotonicMillis();
         long reachedRound = Math.max(graph.getHighestRound(), Math.min(clusterHeight, graph.getCeiling()));
         for (UnitReference unit : attestation.units()) {
-            if (unit.round() >= graph.getFloor()
-                    && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
+            if (unit.round() >= graph.getFloor() && unit.round() <= reachedRound + ATTESTATION_ROUNDS) {
                 assignment.recordActivity(peer, nowMillis);
                 UnitVerdicts verdicts = attestations.addAttestation(peer, unit) ? findVerdicts(unit) : null;
                 if (verdicts != null && !verdicts.needsOwnCheck) {

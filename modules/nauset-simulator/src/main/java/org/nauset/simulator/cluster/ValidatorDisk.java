@@ -184,7 +184,8 @@ public final class ValidatorDisk {
         mutationsUntilPowerLoss = Long.MAX_VALUE;
         StoreExecutors executors = new StoreExecutors(
                 loop.createExecutor(() -> random.nextLong(timing.writeMicros() + data.extraDelayMicros / 4 + 1)),
-                loop.createExecutor(() -> random.nextLong(timing.syncMicros() + data.extraDelayMicros + 1) + data.takeSyncMicros()),
+                loop.createExecutor(
+                        () -> random.nextLong(timing.syncMicros() + data.extraDelayMicros + 1) + data.takeSyncMicros()),
                 loop.createExecutor(() -> random.nextLong(timing.taskMicros() + data.extraDelayMicros + 1)),
                 loop.createExecutor(() -> random.nextLong(timing.taskMicros() + data.extraDelayMicros + 1)),
                 loop.createExecutor(() -> random.nextLong(timing.taskMicros() + archive.extraDelayMicros + 1)),

@@ -183,7 +183,8 @@ public final class SimulatedNetwork {
             public void pauseReading(int peerIndex, long pauseMillis) {
                 Lane lane = links[peerIndex][sender].liveLane;
                 lane.changeStallCount(1);
-                context.scheduler().scheduleAfter(pauseMillis * EventScheduler.MICROS_PER_MILLI, () -> lane.changeStallCount(-1));
+                context.scheduler()
+                        .scheduleAfter(pauseMillis * EventScheduler.MICROS_PER_MILLI, () -> lane.changeStallCount(-1));
             }
 
             @Override

@@ -1,0 +1,78 @@
+# Ordinary units, and a pacer for heavy ones
+
+This continues [the link budget](link-budget.md), and replaces its rules for heavy, needed and suspected units.
+
+## Problems
+
+1. On 64 hosts, 21 mixed liars gave a worst window of 4 to 17 s and 21 frozen validators 1.7 to 4.7 s, against 1.8 to 2.7 s and 1.3 to 3.7 s for release 0.3.0.
+2. Floods on 1 Gbit/s gave 6 to 22 s.
+3. The unit limits carried 220,000/s, and at three rounds per second only the standard load.
+
+## The cause of the first
+
+A temporary trace logged, for every unit on every host, when it was created, synced, read, admitted and linkable. Following the unit that completed each quorum
+backwards gives the critical path. With 21 frozen validators and the new limits, a round of 240 ms consisted of:
+
+|Waiting for acknowledgements|Network, above its lowest delay|Its lowest delay|Signing and fsync|Everything else|
+|---|---|---|---|---|
+|140 ms|34 ms|26 ms|31 ms|8 ms|
+
+A fifth of the honest units were heavy, some with 36 KB against a median of 63 KB, for four reasons:
+
+- The frozen validators' last sizes, of 12 KB, stayed in the median.
+- Two slow honest hosts were suspected, for 256 heights, which are a minute of slow rounds. No unit of theirs could be needed.
+- A unit above 80 KB and twice that median was heavy, whatever the budget.
+- A precedent needed q acknowledgements within two rounds.
+
+Each wait made the next units larger, and so heavier.
+
+## Decision
+
+[The protocol](../docs/protocol.md#acknowledged-parents) has the rules. The limits are 32 MiB, 65,536 envelopes and 262,144 instructions per round, and no threshold depends on them.
+
+|Change|Reason|
+|---|---|
+|Small is 40 KiB and 64 envelopes, from 5 KiB and 16|Standard units need no acknowledgement, which took 17% of the consensus thread|
+|The median omits stopped creators|See above|
+|Twice the median is light even for a suspected creator, up to 80 KiB|Slow hosts are suspected, and so is every forker|
+|A delivered size lasts for tens of rounds, and ends a suspicion|It replaces the precedent, and keeps a flood's first units heavy|
+|A pacer of 20 MB/s and 8,000 signatures/s before the acknowledgement|Liars with f + 1 honest recipients had their quorum at once|
+|Credit for units that nearly all validators received directly|Without it, four honest validators with 24,000 signatures/s got a third of that|
+|A needed unit must have passed the own pacer, and no other may be expected|After 40 ms, a flood was needed whenever an honest host was late|
+|Attestations are kept down to the floor|A paced unit is ordered over 24 rounds late. Every validator then checked it while the rounds waited|
+|A creator that overflows its window is not read for 2 s, and a full window stops fetch requests|Dropped units had already crossed the link, and were then fetched again|
+|No pacing of rounds by obsolete envelopes|The pacer bounds such floods. Ten validators had 55 rounds under one, from at most 40|
+
+The pacer delays the acknowledgement, not the link. Validators therefore agree on what is linkable: a budget for links made one validator's unit wait for another's budget.
+
+## Simulated results
+
+`nauset-lab simulate --validators 22 --scaled-from 64 --profile atlantic --rate 10000 --payload-bytes 1250 --zipf-gateways 9000 --host-cores 3 --fixed-costs --processing-ms 3
+--disk-bytes-per-second 300000000 --slow-hosts 2 --best-connected --link-bytes-per-second 125000000 --fault-at-seconds 3`, 6 to 8 s, seed 1. The p99 in ms; each row includes those above.
+A star marks a run that was still getting worse, and whose slowest instructions are missing.
+
+|Code|Full units to f + 1|Unattested flood|Seven frozen, three hosts five times slower, 12% more load at one validator|
+|---|---|---|---|
+|Only the new limits|Out of heap|Not run|2,096|
+|The classification|9,461 (a)|8,527|1,557|
+|The pacer, and the rule for needed units|Not finished|13,393||
+|Credit|3,395* (a)|3,155*||
+|One check at a time, no fetch with a full window, and two repairs below|2,883* (a); 3,141*|2,863*||
+|Attestations down to the floor|1,249|869||
+
+(a) The liars' links were unlimited.
+
+## Wrong guesses and failures
+
+- A round was taken for a serial path of sending, hashing and syncing on the slowest host. Those took 40 ms of 240.
+- BBR's pacing was suspected of adding a round trip to large units. The median delay of a unit of 128 to 256 KB was 10 ms above that of a small one, and the same with CUBIC.
+- The pacer alone made the unattested flood worse. A creator whose units lagged did not count as current, so its full units were light.
+- A fetch of an old round was taken for catch-up and not reported, so a lagging flood earned credit.
+- Halving a proxy's burst lowered one test's worst latency from 1,990 to 1,653 ms, and gained nothing with a heavy member. The cause was that average validators forwarded to liars, because
+  f empty creators lower the mean load by a third.
+
+## Limits
+
+- Liars that stay within twice the median add as much as the honest load. A flood of few, large envelopes to f + 1 validators passes at 20 MB/s, which is too much for narrow links.
+- Liars that acknowledge nothing deny credit. An honest creator far above the median then shares the pacer with their flood.
+- Liars can still fill a downlink with duplicates, up to each connection's rate limit.

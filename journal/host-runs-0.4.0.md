@@ -92,3 +92,9 @@ Untried: slow honest hosts in the timed simulation, as the first step; larger un
 |0.3.0|3,467; 38,495|19,122|
 |`f20cbd57`|1,342; 27,215|12,658|
 |`f20cbd57`|1,237; 4,787|17,428|
+
+## Second series: questions
+
+1. Which resource limits 400,000/s on four cores, and which code uses it? One machine has neither the cores nor the disks, and its profiles lack the hosts' network costs.
+2. Do larger unit limits end the slow rounds with exactly q honest validators?
+3. Does each repair of the data plane and of credit hold on hosts of uneven speed?

@@ -1,7 +1,7 @@
 """Four validators and their observers as local processes, with gateways that pay at a fixed rate."""
 
 import contextlib
-import json
+import os
 import signal
 import subprocess
 import sys
@@ -19,6 +19,8 @@ __all__ = ["NAUSET", "Server", "is_ready", "run_nauset", "send_request", "wait_u
 VALIDATOR_COUNT = 4
 PAYLOAD_BYTES = 300
 BATCHES_PER_SECOND = 50
+# As in `nauset cluster start`: on a shared machine, low-priority threads would yield to every other process.
+JAVA_OPTIONS = "-Xms256m -Xmx1g -XX:ActiveProcessorCount=2 -XX:ThreadPriorityPolicy=0 -Dnauset.idleScheduling=false"
 
 
 def check_condition(is_met: object, description: str) -> None:
@@ -54,14 +56,21 @@ def append_settings(config_file: Path, *lines: str) -> None:
 class ObserverDeployment(Deployment):
     """A node's Server has its metrics port."""
 
-    def __init__(self, base_port: int, observer_count: int):
+    def __init__(self, base_port: int, observer_count: int, saves_cpu: bool = False):
+        """saves_cpu slows the rounds, and disables the optimizing compiler."""
         super().__init__(base_port)
+        os.environ["NAUSET_JAVA_OPTS"] = JAVA_OPTIONS + (" -XX:TieredStopAtLevel=1" if saves_cpu else "")
+        # Otherwise each node would train a start-up cache in the background.
+        os.environ.setdefault("NAUSET_AOT_CACHE_DIR", "")
         self.reader_config = self.cluster_directory / "reader.toml"
         self.submitted_count = 0
+        self.epoch = 0
         options = ["--validators", VALIDATOR_COUNT, "--gateways", VALIDATOR_COUNT, "--observers", observer_count]
         run_nauset("cluster", "init", "--dir", self.cluster_directory, *options, "--base-port", base_port)
         for index in range(VALIDATOR_COUNT):
             append_settings(self.cluster_directory / f"gateways/{index}.toml", "max_envelope_instructions = 200")
+            if saves_cpu:
+                append_settings(self.cluster_directory / f"validators/{index}/validator.toml", "round_interval_millis = 150")
 
     def get_observer_file(self, index: int, name: str = "observer.toml") -> Path:
         return self.cluster_directory / f"observers/{index}/{name}"
@@ -71,9 +80,9 @@ class ObserverDeployment(Deployment):
 
     def start_validators(self) -> list[Server]:
         config_files = [self.cluster_directory / f"validators/{index}/validator.toml" for index in range(VALIDATOR_COUNT)]
-        validators = [self.start_node(index, "validator", file) for index, file in enumerate(config_files)]
-        wait_until("the validators are ready", lambda: all(map(is_ready, validators)))
-        return validators
+        self.validators = [self.start_node(index, "validator", file) for index, file in enumerate(config_files)]
+        wait_until("the validators are ready", lambda: all(map(is_ready, self.validators)))
+        return self.validators
 
     def start_observer(self, index: int) -> Server:
         return self.start_node(VALIDATOR_COUNT + index, "observer", self.get_observer_file(index))
@@ -84,12 +93,14 @@ class ObserverDeployment(Deployment):
 
     def change_committee(self, *options: object, approving_indexes: tuple[int, ...] = (1, 2, 3)) -> None:
         proposer_config = self.get_member_config(approving_indexes[0])
-        epoch = json.loads(run_nauset("reconfigure", "status", "--config", proposer_config))["epoch"] + 1
-        proposal_file = self.directory / f"proposal-{epoch}.json"
+        self.epoch += 1
+        proposal_file = self.directory / f"proposal-{self.epoch}.json"
         run_nauset("reconfigure", "propose", "--config", proposer_config, "--output", proposal_file, *options)
-        for index in approving_indexes:
-            run_nauset("reconfigure", "approve", "--config", self.get_member_config(index), proposal_file)
-        run_nauset("reconfigure", "status", "--config", proposer_config, "--wait-for-epoch", epoch)
+        configs = map(self.get_member_config, approving_indexes)
+        approvals = [self.start_client("reconfigure", "approve", "--config", config, proposal_file) for config in configs]
+        check_condition(not any(approval.wait() for approval in approvals), "the members approve")
+        proposer = self.validators[approving_indexes[0]]
+        wait_until(f"epoch={self.epoch} starts", lambda: read_metric(proposer, "epoch") == self.epoch)
 
     @contextlib.contextmanager
     def apply_load(self, rate_per_second: int, gateway_indexes: list[int]) -> Iterator[None]:

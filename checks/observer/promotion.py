@@ -52,6 +52,7 @@ def run_scenario(deployment: ObserverDeployment, rate_per_second: int) -> float:
         promotion_seconds = promote_standby(deployment, standby)
         print(f"promotion_seconds={promotion_seconds:.1f}", flush=True)
         run_nauset("observer", "promote", "--config", config_file)
+        deployment.check_same_entries(0, int(read_metric(standby, "next_position")), 100)
 
         print("the first site resumes", flush=True)
         first_site.process.send_signal(signal.SIGCONT)
@@ -87,8 +88,9 @@ def main() -> None:
     parser.add_argument("--base-port", type=int, default=7100, help="the first of 15 ports")
     parser.add_argument("--rate", type=int, default=2000, help="payments per second")
     parser.add_argument("--max-promotion-seconds", type=float, default=float("inf"), help="15 on idle cores")
+    parser.add_argument("--save-cpu", action="store_true", help="slow rounds and no optimizing compiler, for a busy machine")
     arguments = parser.parse_args()
-    with ObserverDeployment(arguments.base_port, observer_count=1) as deployment:
+    with ObserverDeployment(arguments.base_port, observer_count=1, saves_cpu=arguments.save_cpu) as deployment:
         promotion_seconds = run_scenario(deployment, arguments.rate)
         check_condition(promotion_seconds <= arguments.max_promotion_seconds, "the standby signs in time")
     print("passed")

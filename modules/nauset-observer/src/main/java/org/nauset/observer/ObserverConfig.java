@@ -1,5 +1,11 @@
 package org.nauset.observer;
 
+import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.epoch.StoredProofs;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.validator.config.DirectorySecretStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -73,6 +79,19 @@ public record ObserverConfig(
         return Stream.concat(Stream.of(reader), furtherReaders.stream())
                 .map(config -> config.readCredentials(CallerRole.READER))
                 .toList();
+    }
+
+    /** Those that the observer has verified and stored. */
+    EpochChain readEpochs() {
+        try {
+            return new StoredProofs(
+                            genesis,
+                            new DirectorySecretStore(getProofDirectory()),
+                            new NativeSignatureSchemes())
+                    .getChain();
+        } catch (MalformedException exception) {
+            throw new ConfigException(getProofDirectory(), String.valueOf(exception.getMessage()), exception);
+        }
     }
 
     Path getProofDirectory() {

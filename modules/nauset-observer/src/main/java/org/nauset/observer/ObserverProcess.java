@@ -1,5 +1,6 @@
 package org.nauset.observer;
 
+import org.nauset.protocol.api.CallerRole;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,8 @@ public final class ObserverProcess {
     /** What the latest promotion has loaded. */
     private @Nullable Standby standby;
 
+    private boolean isStateUnreadable;
+
     private ObserverProcess(ObserverConfig config, BooleanSupplier isStopRequested) {
         this.config = config;
         this.isStopRequested = isStopRequested;
@@ -45,6 +48,7 @@ public final class ObserverProcess {
      */
     public static int run(ObserverConfig config) {
         return NodeProcess.runUntilStopped(Observer.NAME, termination -> {
+            HeapPreToucher.startThread();
             try {
                 new ObserverProcess(config, termination::isStopping).runNodes();
             } catch (NodeFailedException exception) {
@@ -55,6 +59,7 @@ public final class ObserverProcess {
 
     /** Starts an observer inside this JVM, whatever its promotion state. The context must stay open until it is closed. */
     public static Observer startObserver(ObserverConfig config, ClientContext context, boolean isDemoted) {
+        context.addEpochs(config.readEpochs());
         List<Credentials> readers = config.readCredentials();
         ObserverSettings settings = new ObserverSettings(
                 config.genesis(),
@@ -84,9 +89,8 @@ public final class ObserverProcess {
     private void runValidator() {
         Standby loaded = standby != null ? standby : Standby.load(config);
         standby = null;
-        try (Validator validator = Validator.start(loaded.validator(), ValidatorExtensions.NONE)) {
-            HeapPreToucher.startThread();
-            waitUntil(validator, () -> readState() != PromotionState.VALIDATOR);
+        try (Validator validator = Validator.startPromoted(loaded.validator(), config.reader().readCredentials(CallerRole.READER).getKey())) {
+            waitUntil(validator, () -> pollState() == PromotionState.DEMOTING);
         }
     }
 
@@ -105,7 +109,7 @@ public final class ObserverProcess {
 
     /** Returns true once a promotion has loaded its validator. */
     private boolean handleRequest() {
-        PromotionState state = readState();
+        PromotionState state = pollState();
         if (state == PromotionState.DEMOTING) {
             changeState(PromotionState.OBSERVER);
         } else if (state == PromotionState.PROMOTING) {
@@ -123,6 +127,21 @@ public final class ObserverProcess {
         while (!isStopRequested.getAsBoolean() && !condition.getAsBoolean()) {
             node.throwIfFailed();
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns null if the file is unreadable, which must not stop a running node. */
+    private @Nullable PromotionState pollState() {
+        try {
+            PromotionState state = readState();
+            isStateUnreadable = false;
+            return state;
+        } catch (ConfigException exception) {
+            if (!isStateUnreadable) {
+                isStateUnreadable = true;
+                LOGGER.warn("This process keeps its role, but could not restart: {}", exception.getMessage());
+            }
+            return null;
         }
     }
 

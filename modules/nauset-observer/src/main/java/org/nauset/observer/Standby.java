@@ -26,7 +26,7 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
             throw new ConfigException(
                     config.file(), "validator_config_file is not set, so this observer is no standby");
         }
-        EpochChain epochs = readEpochs(config);
+        EpochChain epochs = config.readEpochs();
         ValidatorConfig validator = ValidatorConfig.read(file, epochs.getProofs());
         if (!validator.genesis().equals(config.genesis())) {
             throw new ConfigException(file, "genesis_file differs from that of " + config.file());
@@ -67,15 +67,5 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
                         .formatted(newestEpoch.getNumber(), credentials.epochKeyDirectory());
     }
 
-    private static EpochChain readEpochs(ObserverConfig config) {
-        try {
-            return new StoredProofs(
-                            config.genesis(),
-                            new DirectorySecretStore(config.getProofDirectory()),
-                            new NativeSignatureSchemes())
-                    .getChain();
-        } catch (MalformedException exception) {
-            throw new ConfigException(config.getProofDirectory(), String.valueOf(exception.getMessage()), exception);
-        }
-    }
+
 }

@@ -39,6 +39,9 @@ final class ValidatorLink implements SyncStream.Listener {
     private static final long MAX_RETRY_MILLIS = 2000;
     private static final long WARNING_INTERVAL_MILLIS = 60_000;
 
+    /** After each status, so that a flood of them costs little. */
+    private static final long STATUS_PAUSE_MILLIS = 2;
+
     /** Four idle rounds. */
     private static final long ADVANCE_TIMEOUT_MILLIS = 2000;
 
@@ -116,8 +119,7 @@ final class ValidatorLink implements SyncStream.Listener {
                             .formatted(member.memberIndex(), SILENCE_TIMEOUT_MILLIS)));
         } else {
             deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
-            stream = new SyncStream(
-                    ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
+                        openStream();
         }
     }
 
@@ -178,7 +180,7 @@ final class ValidatorLink implements SyncStream.Listener {
                         member.memberIndex(),
                         verified,
                         isNewConnection,
-                        () -> ports.eventLoop().execute(() -> resumeStream(source))));
+                        () -> scheduleResumption(source, verified.getMessage().getType().isBulk() ? 0 : STATUS_PAUSE_MILLIS)));
     }
 
     /** One validator's refusal may be a lie, so it changes the key only on this link. */
@@ -197,6 +199,20 @@ final class ValidatorLink implements SyncStream.Listener {
         } else {
             LOGGER.debug("A stream has ended: {}", error.getMessage());
         }
+    }
+
+    private void openStream() {
+        try {
+            stream = new SyncStream(ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
+        } catch (RuntimeException exception) {
+            // A key in an HSM may fail to sign the token.
+            handleEnd(new ClientException(ErrorCode.UNAVAILABLE, "cannot open a stream: " + exception.getMessage()));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void scheduleResumption(SyncStream source, long delayMillis) {
+        ports.eventLoop().schedule(() -> resumeStream(source), delayMillis, TimeUnit.MILLISECONDS);
     }
 
     private void resumeStream(SyncStream source) {

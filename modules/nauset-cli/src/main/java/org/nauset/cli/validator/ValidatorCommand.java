@@ -1,5 +1,6 @@
 package org.nauset.cli.validator;
 
+import org.nauset.validator.config.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.nauset.admin.CommandException;
@@ -58,9 +59,13 @@ public final class ValidatorCommand {
                                     "Confirms that the validator's earlier archive, if any, is lost and not merely unmounted.")
                     boolean isNewVolume) {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
-        StoreSettings settings = createArchiveSettings(config, configOption.getFile());
-        ArchiveSetup.initializeArchive(new LocalDisk(config.storage().dataDirectory()), settings, isNewVolume);
-        System.err.println("Marked " + config.storage().archiveDirectory() + " as the archive.");
+        markArchive(config.storage(), config.storage().createSettings(config.genesis(), config.validatorIndex()), configOption.getFile(), isNewVolume);
+    }
+
+    public static void markArchive(StorageConfig storage, StoreSettings settings, Path configFile, boolean isNewVolume) {
+        checkArchive(storage, configFile);
+        ArchiveSetup.initializeArchive(new LocalDisk(storage.dataDirectory()), settings, isNewVolume);
+        System.err.println("Marked " + storage.archiveDirectory() + " as the archive.");
     }
 
     @Command(name = "generate-tls", description = "Writes a new TLS identity that the validator key endorses.")
@@ -78,14 +83,18 @@ public final class ValidatorCommand {
     }
 
     static StoreSettings createArchiveSettings(ValidatorConfig config, Path configFile) {
-        if (config.storage().archiveDirectory() == null) {
+        checkArchive(config.storage(), configFile);
+        return config.storage().createSettings(config.genesis(), config.validatorIndex());
+    }
+
+    private static void checkArchive(StorageConfig storage, Path configFile) {
+        if (storage.archiveDirectory() == null) {
             throw new CommandException(configFile + ": archive_directory is not set");
         }
         try {
-            config.storage().checkArchiveLocation();
+            storage.checkArchiveLocation();
         } catch (IOException exception) {
             throw new CommandException(configFile + ": " + exception.getMessage(), exception);
         }
-        return config.storage().createSettings(config.genesis(), config.validatorIndex());
     }
 }

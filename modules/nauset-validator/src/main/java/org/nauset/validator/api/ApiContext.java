@@ -16,7 +16,8 @@ import org.nauset.validator.submission.SubmissionQueue;
 /**
  * The parts of a validator that the client API uses. All are thread-safe.
  *
- * @param observerPublicKey null for a validator. An observer has {@link Member#OBSERVER_INDEX}, and its queues stay empty.
+ * @param validatorIndex {@link Member#OBSERVER_INDEX} for an observer, whose queues stay empty
+ * @param observerPublicKey that of an observer, or of the observer that this validator was before its promotion
  * @param statusSupplier called on network threads for every Submit request, so it must be cheap and must not block
  * @param failureHandler receives an unexpected exception of a call or of the block feed, and stops the validator
  */
@@ -35,7 +36,7 @@ public record ApiContext(
         Consumer<Throwable> failureHandler) {
 
     boolean isObserver() {
-        return observerPublicKey != null;
+        return validatorIndex == Member.OBSERVER_INDEX;
     }
 
     ServiceStatus getStatus() {

@@ -56,6 +56,14 @@ public record ApiLimits(
     private static final int MIN_ENTRY_STREAM_COUNT = 128;
 
     private static final int MIN_ENTRY_STREAMS_PER_MEMBER = 2;
+    /** Each buffers up to 320 KiB, besides the reply that it charges. */
+    private static final int MIN_OBSERVER_STREAM_COUNT = 64;
+
+    private static final int MIN_OBSERVER_STREAMS_PER_MEMBER = 4;
+
+    /** An observer needs one; the rest cover dead connections. */
+    private static final int MAX_OBSERVER_STREAMS_PER_CALLER = 8;
+
     private static final long MAX_BUFFER_BYTES = 512 << 20;
 
     /** The part of the connections that authenticated ones never take, so that a new client can always identify itself. */
@@ -93,6 +101,7 @@ public record ApiLimits(
                 new SharedResource.Limits(
                         Math.max(MIN_ENTRY_STREAM_COUNT, MIN_ENTRY_STREAMS_PER_MEMBER * memberCount),
                         MAX_STREAMS_PER_CALLER);
+            case OBSERVER_STREAMS -> new SharedResource.Limits(Math.max(MIN_OBSERVER_STREAM_COUNT, MIN_OBSERVER_STREAMS_PER_MEMBER * memberCount), MAX_OBSERVER_STREAMS_PER_CALLER);
             case QUERIES -> new SharedResource.Limits(MAX_QUERY_COUNT, MAX_QUERIES_PER_CALLER);
             case BUFFERED_BYTES -> new SharedResource.Limits(maxBufferBytes, Long.MAX_VALUE);
         };

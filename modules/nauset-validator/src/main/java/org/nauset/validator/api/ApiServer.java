@@ -110,7 +110,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .addService(RequestParsing.wrapService(
                         ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors)))
                 .addService(RequestParsing.wrapService(
-                        ServerInterceptors.intercept(new SyncService(context, feed, executors), interceptors)))
+                        ServerInterceptors.intercept(new SyncService(context, feed, executors, resources), interceptors)))
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)

@@ -68,7 +68,7 @@ final class BufferBudget extends ServerStreamTracer.Factory implements ServerInt
         };
     }
 
-    /** The limit on entry streams bounds their responses. */
+    /** The limit on entry streams bounds their responses, and a {@link SyncCall} charges its own. */
     static boolean chargesResponses(MethodDescriptor<?, ?> method) {
         String name = method.getFullMethodName();
         return !name.equals(NausetGrpc.getReadEntriesMethod().getFullMethodName())

@@ -45,7 +45,7 @@ final class CallerAuthenticator {
         // The signature comes first, so that only the key's holder learns whether it is enrolled.
         TokenAudience audience = verifySignature(token, EpochMetadata.readEpoch(headers), connection);
         checkEnrolment(session);
-        if (audience.equals(findAudience(context.getNewestEpoch()))) {
+        if (audience.validatorIndex() == Member.OBSERVER_INDEX || audience.equals(findAudience(context.getNewestEpoch()))) {
             connection.addVerifiedToken(token, session.account());
         } else if (caller.role() == CallerRole.READER
                 && context.isRevoked(session)
@@ -77,6 +77,12 @@ final class CallerAuthenticator {
         if (audience != null && token.verifySignature(context.signingContext(), audience, key)) {
             return audience;
         }
+        if (context.observerPublicKey() != null) {
+            TokenAudience observer = new TokenAudience(Member.OBSERVER_INDEX, context.observerPublicKey());
+            if (token.verifySignature(context.signingContext(), observer, key)) {
+                return observer;
+            }
+        }
         connection.recordBadSignature();
         throw callerEpoch > context.getNewestEpoch()
                 ? new RefusalException(
@@ -89,9 +95,7 @@ final class CallerAuthenticator {
 
     /** Returns null if this validator was no member up to epoch. */
     private @Nullable TokenAudience findAudience(int epoch) {
-        if (context.observerPublicKey() != null) {
-            return new TokenAudience(context.validatorIndex(), context.observerPublicKey());
-        }
+
         Member member = context.epochs().getEpochChain().findMember(context.validatorIndex(), epoch);
         return member == null
                 ? null

@@ -11,6 +11,8 @@ public enum ResourceKind {
     /** Submit and WatchReceipts calls. */
     STREAMS,
     ENTRY_STREAMS,
+    /** Synchronize calls. An observer has one at every validator, so they must not displace readers. */
+    OBSERVER_STREAMS,
     /** Unary calls in progress. */
     QUERIES,
     /** Incomplete requests and unsent responses. */

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.validator.api.fairness.SharedResource;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
 import java.util.Objects;
@@ -46,6 +47,9 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private final SnapshotLeases snapshotLeases;
     private final int callIndex;
     private final ResponseStream<SyncChunk> responses;
+    /** While a request is served: its reply, and the flow-control window, which the client can then fill unobserved. */
+    private final SharedResource.Allocation bufferedBytes;
+
     private final CallStep sendStep;
     private final CallStep archiveStep;
 
@@ -68,8 +72,8 @@ final class SyncCall implements StreamObserver<SyncRequest> {
             ServiceExecutors executors,
             BlockFeed feed,
             SnapshotLeases snapshotLeases,
-            int callIndex,
-            ResponseStream<SyncChunk> responses) {
+            int callIndex, SharedResource.Allocation bufferedBytes, ResponseStream<SyncChunk> responses) {
+ this.bufferedBytes = bufferedBytes;
         this.context = context;
         this.feed = feed;
         this.snapshotLeases = snapshotLeases;
@@ -82,7 +86,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
 
     void startCall() {
         responses.getObserver().disableAutoRequest();
-        responses.getObserver().setOnReadyThreshold(ReaderStream.READY_THRESHOLD_BYTES);
+        responses.getObserver().setOnReadyThreshold(4 * CHUNK_BYTES);
         responses.getObserver().setOnReadyHandler(sendStep::requestStep);
         responses.getObserver().request(1);
         feed.addSyncCall(this);
@@ -100,6 +104,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
 
     @Override
     public void onNext(SyncRequest request) {
+        bufferedBytes.setAmount(ApiLimits.FLOW_CONTROL_WINDOW_BYTES);
         try {
             MalformedException.checkRange("frameBytes", request.getFrame().size(), 1, MAX_REQUEST_BYTES);
             switch (PeerMessage.decode(ApiMessages.toBytes(request.getFrame()))) {
@@ -144,7 +149,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private void readOldBlocks() {
         BlockRequest request = archiveRequest.getAndSet(null);
         if (request != null) {
-            archiveReply.set(SyncServer.readBlocks(context.archive(), request).encoded());
+            archiveReply.set(chargeReply(SyncServer.readBlocks(context.archive(), request).encoded()));
             sendStep.requestStep();
         }
     }
@@ -171,6 +176,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
         unsentBytes = remainingBytes == 0 ? Bytes.EMPTY : unsentBytes.slice(chunkBytes, remainingBytes);
         if (remainingBytes == 0 && isSendingReply) {
             isSendingReply = false;
+            bufferedBytes.setAmount(0);
             responses.getObserver().request(1);
         }
         sendStep.requestStep();
@@ -193,6 +199,11 @@ final class SyncCall implements StreamObserver<SyncRequest> {
             case null, default -> Objects.requireNonNullElse(archiveReply.getAndSet(null), Bytes.EMPTY);
         };
         isSendingReply = reply.getLength() > 0;
+        return isSendingReply ? chargeReply(reply) : reply;
+    }
+
+    private Bytes chargeReply(Bytes reply) {
+        bufferedBytes.setAmount((long) ApiLimits.FLOW_CONTROL_WINDOW_BYTES + reply.getLength());
         return reply;
     }
 

@@ -1,5 +1,7 @@
 package org.nauset.validator.api;
 
+import java.util.Objects;
+import org.nauset.validator.api.fairness.SharedResource;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nauset.consensus.sync.SnapshotLeases;
@@ -15,12 +17,14 @@ final class SyncService extends NausetObserverGrpc.NausetObserverImplBase {
     private final ApiContext context;
     private final BlockFeed feed;
     private final ServiceExecutors executors;
+    private final ApiResources resources;
     private final AtomicInteger callCount = new AtomicInteger();
 
     /** Only the thread of the live observer executor uses it. Unlike a peer's lease, an observer's does not delay retention. */
     private final SnapshotLeases snapshotLeases;
 
-    SyncService(ApiContext context, BlockFeed feed, ServiceExecutors executors) {
+    SyncService(ApiContext context, BlockFeed feed, ServiceExecutors executors, ApiResources resources) {
+ this.resources = resources;
         this.context = context;
         this.feed = feed;
         this.executors = executors;
@@ -29,8 +33,11 @@ final class SyncService extends NausetObserverGrpc.NausetObserverImplBase {
 
     @Override
     public StreamObserver<SyncRequest> synchronize(StreamObserver<SyncChunk> observer) {
+        CallSession session = CallSession.getCurrent();
+        SharedResource.Allocation bufferedBytes = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, session.account(), 0, session.connection()));
+        CallSession.runAtEndOfCall(bufferedBytes::release);
         SyncCall call = new SyncCall(
-                context, executors, feed, snapshotLeases, callCount.incrementAndGet(), new ResponseStream<>(observer));
+                context, executors, feed, snapshotLeases, callCount.incrementAndGet(), bufferedBytes, new ResponseStream<>(observer));
         call.startCall();
         return call;
     }

@@ -1,5 +1,6 @@
 package org.nauset.validator.peer;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -41,6 +42,9 @@ final class PeerConnector implements AutoCloseable {
     private final PeerTls tls;
     /** Holds the accepted connections that no link has adopted yet. */
     private final ConnectionLimiter limiter;
+
+    /** See {@link PeerTransport#setYieldCondition}. */
+    volatile BooleanSupplier yieldCondition = () -> false;
 
     private volatile @Nullable Channel listener;
 

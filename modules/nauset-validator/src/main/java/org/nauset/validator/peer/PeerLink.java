@@ -27,6 +27,9 @@ final class PeerLink {
 
     private static final long MIN_REDIAL_DELAY_MILLIS = 50;
     private static final long MAX_REDIAL_DELAY_MILLIS = 1000;
+    /** Also the longest wait of a yielding process that its peers cannot dial, after the other one has stopped. */
+    private static final long MAX_YIELD_DELAY_MILLIS = 32_000;
+
     /** Allows one retransmitted SYN. A fresh attempt then avoids the kernel's exponential backoff. */
     private static final Duration SHORT_CONNECT_TIMEOUT = Duration.ofMillis(1800);
 
@@ -73,6 +76,7 @@ final class PeerLink {
     private long connectedNanos;
     private long nextWarningNanos = System.nanoTime();
     private long backoffMillis = MIN_REDIAL_DELAY_MILLIS;
+    private long yieldDelayMillis;
     private boolean isRedialScheduled;
     private boolean isLossLogged;
 
@@ -244,6 +248,9 @@ final class PeerLink {
 
     synchronized void handleConnectionClosed(PeerConnection closed, String reason) {
         if (closed == connection) {
+            yieldDelayMillis = System.nanoTime() - connectedNanos <= STABLE_CONNECTION_NANOS && connector.yieldCondition.getAsBoolean()
+                    ? Math.clamp(4 * yieldDelayMillis, 2 * MAX_REDIAL_DELAY_MILLIS, MAX_YIELD_DELAY_MILLIS)
+                    : 0;
             connection = null;
             setKeyRank(PeerEndpoint.UNTRUSTED_RANK);
             if (System.nanoTime() - connectedNanos > STABLE_CONNECTION_NANOS) {
@@ -255,6 +262,7 @@ final class PeerLink {
             }
         } else if (closed == dialedConnection) {
             dialedConnection = null;
+            yieldDelayMillis = 0;
             if (connection == null && !isClosed) {
                 logDialFailure(reason);
             }
@@ -336,7 +344,7 @@ final class PeerLink {
             return;
         }
         // The higher index always waits the longest delay, so that the two ends rarely dial at once.
-        long maxDelayMillis = isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS;
+        long maxDelayMillis = Math.max(yieldDelayMillis, isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS);
         backoffMillis = Math.min(MAX_REDIAL_DELAY_MILLIS, 2 * backoffMillis);
         isRedialScheduled = true;
         connector.scheduleTask(

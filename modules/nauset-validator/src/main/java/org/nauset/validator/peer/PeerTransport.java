@@ -1,5 +1,6 @@
 package org.nauset.validator.peer;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.ImmutableMap;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -131,6 +132,14 @@ public final class PeerTransport implements NodeTransport {
                 .flatMap(LinkPair::streamLinks)
                 .forEach(link -> link.closeLink("the peer is no member"));
         dialPeers();
+    }
+
+    /**
+     * Two processes with one key replace each other's connections at the peers. While condition holds, this process dials ever later
+     * after a short-lived connection, so that the one that signs keeps its own. It still accepts connections.
+     */
+    public void setYieldCondition(BooleanSupplier condition) {
+        connector.yieldCondition = condition;
     }
 
     /** Shows every peer the current own certificate, without a gap in the connection. */

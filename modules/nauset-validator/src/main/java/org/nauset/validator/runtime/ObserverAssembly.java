@@ -70,7 +70,7 @@ final class ObserverAssembly {
                 && SigningState.isOriginalRecord(store.getSafetyRecords().get(SigningState.RECORD_KEY))) {
             throw new ConfigException(
                     settings.storage().dataDirectory(),
-                    "holds a validator's signing record, which an observer would erase. If it is a copy, or that validator now runs elsewhere, first run `nauset validator mark-recovering` on it");
+                    "holds a validator's signing record, which an observer would erase. If it is a copy, or that validator now runs elsewhere, first run `nauset validator mark-recovering` on it. A promoted standby that has lost its state_directory can also use `nauset validator run`");
         }
         // The validator's keys can sign elsewhere from now on, so a promotion must not trust the record.
         SigningState.eraseRecord(store);

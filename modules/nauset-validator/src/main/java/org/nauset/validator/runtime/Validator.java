@@ -1,5 +1,7 @@
 package org.nauset.validator.runtime;
 
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.crypto.SigningKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nauset.validator.config.ValidatorConfig;
@@ -13,10 +15,10 @@ import org.slf4j.LoggerFactory;
 public final class Validator extends Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
 
-    private Validator(ValidatorConfig config, ValidatorExtensions extensions, Termination termination) {
+    private Validator(ValidatorConfig config, ValidatorExtensions extensions, @Nullable SigningKey observerKey, Termination termination) {
         super(termination, resources -> {
             reportMissingData(config);
-            return new ValidatorAssembly(config, extensions, termination, resources).startValidator();
+            return new ValidatorAssembly(config, extensions, termination, resources).startValidator(observerKey);
         });
         LOGGER.info(
                 "validatorIndex={} of validatorCount={} listens on peerAddress={}, clientAddress={}, metricsAddress={}",
@@ -33,7 +35,12 @@ public final class Validator extends Node {
      * @throws IllegalStateException if it cannot start; the cause has been logged
      */
     public static Validator start(ValidatorConfig config, ValidatorExtensions extensions) {
-        return new Validator(config, extensions, new Termination(getName(config)));
+        return new Validator(config, extensions, null, new Termination(getName(config)));
+    }
+
+    /** Like {@link #start}. The validator also serves the readers of the observer that it was, under that observer's key. */
+    public static Validator startPromoted(ValidatorConfig config, SigningKey observerKey) {
+        return new Validator(config, ValidatorExtensions.NONE, observerKey, new Termination(getName(config)));
     }
 
     /**
@@ -43,7 +50,7 @@ public final class Validator extends Node {
      */
     public static int run(ValidatorConfig config, ValidatorExtensions extensions) {
         return NodeProcess.runUntilStopped(getName(config), termination -> {
-            try (Validator validator = new Validator(config, extensions, termination)) {
+            try (Validator validator = new Validator(config, extensions, null, termination)) {
                 HeapPreToucher.startThread();
                 validator.waitForFailure();
             }

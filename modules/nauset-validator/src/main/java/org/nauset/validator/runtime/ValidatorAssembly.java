@@ -1,5 +1,11 @@
 package org.nauset.validator.runtime;
 
+import javax.net.ssl.X509ExtendedKeyManager;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.tls.TlsIdentity;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -73,7 +79,7 @@ final class ValidatorAssembly {
     }
 
     /** Returns once the log is replayed and all ports are open. */
-    StatusPublisher startValidator() {
+    StatusPublisher startValidator(@Nullable SigningKey observerKey) {
         UpgradeCheck.checkProtocolVersion(config, readNewestCommittee());
         HealthChecks health = new HealthChecks(termination);
         node.startMonitoring(config.network().metricsListenAddress(), health::checkHealth);
@@ -112,7 +118,7 @@ final class ValidatorAssembly {
                         config.genesis(),
                         signingContext,
                         config.validatorIndex(),
-                        /* observerPublicKey= */ null,
+                        observerKey == null ? null : Bytes.wrap(observerKey.getPublicKey()),
                         submissions,
                         nonces,
                         new EntryOwners(new LocalDisk(config.storage().dataDirectory())),
@@ -121,8 +127,7 @@ final class ValidatorAssembly {
                         publisher::getStatus,
                         publisher,
                         termination::reportFailure),
-                config.network().clientListenAddress(),
-                certificate.getKeyManager());
+                config.network().clientListenAddress(), createClientKeyManager(observerKey));
         publisher.setEpochListener((previous, current) -> {
             server.handleEpochChange(previous, current);
             certificate.scheduleUpdate(tasks, runner::getEpochChain, current.change(), transport::renewConnections);
@@ -132,6 +137,7 @@ final class ValidatorAssembly {
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
         warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
+        transport.setYieldCondition(() -> publisher.getStatus().core().phase() == CoreStatus.Phase.RECOVERING);
         transport.start();
         node.listenForClients(server, config.network().clientListenAddress());
         EpochMetrics.register(
@@ -145,6 +151,14 @@ final class ValidatorAssembly {
         StorageMetrics.register(node.metrics, store);
         health.markStarted(publisher);
         return publisher;
+    }
+
+    private X509ExtendedKeyManager createClientKeyManager(@Nullable SigningKey observerKey) {
+        return observerKey == null
+                ? certificate.getKeyManager()
+                : new ServerNameKeyManager(certificate.getKeyManager(),
+                        TlsIdentity.generate(signingContext, Member.OBSERVER_INDEX, observerKey).createKeyManager(),
+                        TlsIdentity.getServerName(Member.OBSERVER_INDEX));
     }
 
     private PeerTransport createTransport() {

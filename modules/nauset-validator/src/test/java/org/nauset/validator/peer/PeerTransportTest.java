@@ -1,5 +1,6 @@
 package org.nauset.validator.peer;
 
+import com.google.common.base.Stopwatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.validator.runtime.TestSupport.findFreeAddress;
@@ -45,6 +46,27 @@ class PeerTransportTest {
     @AfterEach
     void closeCluster() throws Exception {
         cluster.close();
+    }
+
+    /** Without yielding, one of the two instances replaces the other's connection about once a second. */
+    @Test
+    void yieldingSecondInstanceLetsTheFirstKeepItsConnection() {
+        Node peer = cluster.startNode(1);
+        Node first = cluster.startNode(0);
+        TransportCluster.waitUntilLinked(first, 0, peer, 1);
+        Node second = cluster.startNode(0, TestSupport.findFreeAddress(), cluster.addresses);
+        second.transport.setYieldCondition(() -> true);
+        TestSupport.waitUntil("the second instance has connected", () -> second.transport.getStatistics(1).getConnectionCount() > 0);
+
+        AtomicLong connectionCount = new AtomicLong();
+        Stopwatch sinceReplacement = Stopwatch.createStarted();
+        TestSupport.waitUntil("the first instance keeps its connection", () -> {
+            long currentCount = peer.transport.getStatistics(0).getConnectionCount();
+            if (connectionCount.getAndSet(currentCount) != currentCount) {
+                sinceReplacement.reset().start();
+            }
+            return first.transport.isConnected(1) && sinceReplacement.elapsed().toSeconds() >= 3;
+        });
     }
 
     @Test

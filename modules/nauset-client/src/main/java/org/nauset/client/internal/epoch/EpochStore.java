@@ -53,6 +53,14 @@ public final class EpochStore {
         return chain;
     }
 
+    /** @param verified of the same genesis. It replaces the known chain if it is longer. */
+    public synchronized void adoptChain(EpochChain verified) {
+        if (verified.getProofs().size() > chain.getProofs().size()) {
+            chain = verified;
+            saveChain();
+        }
+    }
+
     private void saveChain() {
         try {
             // Another process may have saved a later epoch.

@@ -1,23 +1,23 @@
 package org.nauset.observer;
 
-import org.nauset.consensus.crypto.NativeSignatureSchemes;
-import org.nauset.consensus.epoch.StoredProofs;
-import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.epoch.EpochChain;
-import org.nauset.protocol.file.ConfigException;
-import org.nauset.validator.config.DirectorySecretStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.Credentials;
+import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
+import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.NetworkConfig;
 import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ThreadCounts;
@@ -85,9 +85,7 @@ public record ObserverConfig(
     EpochChain readEpochs() {
         try {
             return new StoredProofs(
-                            genesis,
-                            new DirectorySecretStore(getProofDirectory()),
-                            new NativeSignatureSchemes())
+                            genesis, new DirectorySecretStore(getProofDirectory()), new NativeSignatureSchemes())
                     .getChain();
         } catch (MalformedException exception) {
             throw new ConfigException(getProofDirectory(), String.valueOf(exception.getMessage()), exception);

@@ -1,6 +1,5 @@
 package org.nauset.observer;
 
-import org.nauset.protocol.api.CallerRole;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.validator.config.ObserverSettings;
 import org.nauset.validator.runtime.HeapPreToucher;
@@ -16,7 +16,6 @@ import org.nauset.validator.runtime.NodeFailedException;
 import org.nauset.validator.runtime.NodeProcess;
 import org.nauset.validator.runtime.Observer;
 import org.nauset.validator.runtime.Validator;
-import org.nauset.validator.runtime.ValidatorExtensions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +88,9 @@ public final class ObserverProcess {
     private void runValidator() {
         Standby loaded = standby != null ? standby : Standby.load(config);
         standby = null;
-        try (Validator validator = Validator.startPromoted(loaded.validator(), config.reader().readCredentials(CallerRole.READER).getKey())) {
+        try (Validator validator = Validator.startPromoted(
+                loaded.validator(),
+                config.reader().readCredentials(CallerRole.READER).getKey())) {
             waitUntil(validator, () -> pollState() == PromotionState.DEMOTING);
         }
     }

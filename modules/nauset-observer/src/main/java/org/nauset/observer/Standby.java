@@ -3,13 +3,10 @@ package org.nauset.observer;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
-import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.Epoch;
-import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.ConfigException;
-import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
 
@@ -66,6 +63,4 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
                 : "the validator key or the shares of epoch=%s are not here; copy the first site's epoch_key_directory to %s"
                         .formatted(newestEpoch.getNumber(), credentials.epochKeyDirectory());
     }
-
-
 }

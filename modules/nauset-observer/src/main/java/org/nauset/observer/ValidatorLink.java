@@ -119,7 +119,7 @@ final class ValidatorLink implements SyncStream.Listener {
                             .formatted(member.memberIndex(), SILENCE_TIMEOUT_MILLIS)));
         } else {
             deadlineMillis = getNowMillis() + SILENCE_TIMEOUT_MILLIS;
-                        openStream();
+            openStream();
         }
     }
 
@@ -180,7 +180,8 @@ final class ValidatorLink implements SyncStream.Listener {
                         member.memberIndex(),
                         verified,
                         isNewConnection,
-                        () -> scheduleResumption(source, verified.getMessage().getType().isBulk() ? 0 : STATUS_PAUSE_MILLIS)));
+                        () -> scheduleResumption(
+                                source, verified.getMessage().getType().isBulk() ? 0 : STATUS_PAUSE_MILLIS)));
     }
 
     /** One validator's refusal may be a lie, so it changes the key only on this link. */
@@ -203,7 +204,8 @@ final class ValidatorLink implements SyncStream.Listener {
 
     private void openStream() {
         try {
-            stream = new SyncStream(ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
+            stream = new SyncStream(
+                    ports.context(), ports.readers().get(readerIndex), member.memberIndex(), ports.eventLoop(), this);
         } catch (RuntimeException exception) {
             // A key in an HSM may fail to sign the token.
             handleEnd(new ClientException(ErrorCode.UNAVAILABLE, "cannot open a stream: " + exception.getMessage()));

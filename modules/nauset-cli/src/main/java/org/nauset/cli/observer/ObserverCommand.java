@@ -1,9 +1,9 @@
 package org.nauset.cli.observer;
 
-import org.nauset.cli.validator.ValidatorCommand;
 import java.time.Duration;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.validator.ValidatorCommand;
 import org.nauset.observer.ObserverConfig;
 import org.nauset.observer.ObserverProcess;
 import org.nauset.observer.Promotion;
@@ -39,14 +39,21 @@ public final class ObserverCommand {
         return ObserverProcess.run(ObserverConfig.read(configOption.getFile()));
     }
 
-        @Command(name = "init-archive", description = "Marks archive_directory as the archive. Its volume must be mounted.")
-    void initializeArchive(@Mixin ConfigOption configOption,
-            @Option(names = "--new-volume", description = "Confirms that the earlier archive, if any, is lost and not merely unmounted.") boolean isNewVolume) {
+    @Command(name = "init-archive", description = "Marks archive_directory as the archive. Its volume must be mounted.")
+    void initializeArchive(
+            @Mixin ConfigOption configOption,
+            @Option(
+                            names = "--new-volume",
+                            description =
+                                    "Confirms that the earlier archive, if any, is lost and not merely unmounted.")
+                    boolean isNewVolume) {
         ObserverConfig config = ObserverConfig.read(configOption.getFile());
-        ValidatorCommand.markArchive(config.storage(), config.createStoreSettings(), configOption.getFile(), isNewVolume);
+        ValidatorCommand.markArchive(
+                config.storage(), config.createStoreSettings(), configOption.getFile(), isNewVolume);
     }
 
-    @Command(name = "check-standby",
+    @Command(
+            name = "check-standby",
             description = "Fails unless the running observer keeps up, and has its validator's current keys.")
     void checkStandby(@Mixin ConfigOption configOption) {
         new Promotion(ObserverConfig.read(configOption.getFile()), Duration.ZERO).checkStandby();

@@ -1,6 +1,5 @@
 package org.nauset.cli.validator;
 
-import org.nauset.validator.config.StorageConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.nauset.admin.CommandException;
@@ -10,6 +9,7 @@ import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.storage.ArchiveSetup;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.LocalDisk;
+import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
@@ -59,10 +59,15 @@ public final class ValidatorCommand {
                                     "Confirms that the validator's earlier archive, if any, is lost and not merely unmounted.")
                     boolean isNewVolume) {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
-        markArchive(config.storage(), config.storage().createSettings(config.genesis(), config.validatorIndex()), configOption.getFile(), isNewVolume);
+        markArchive(
+                config.storage(),
+                config.storage().createSettings(config.genesis(), config.validatorIndex()),
+                configOption.getFile(),
+                isNewVolume);
     }
 
-    public static void markArchive(StorageConfig storage, StoreSettings settings, Path configFile, boolean isNewVolume) {
+    public static void markArchive(
+            StorageConfig storage, StoreSettings settings, Path configFile, boolean isNewVolume) {
         checkArchive(storage, configFile);
         ArchiveSetup.initializeArchive(new LocalDisk(storage.dataDirectory()), settings, isNewVolume);
         System.err.println("Marked " + storage.archiveDirectory() + " as the archive.");

@@ -1,5 +1,6 @@
 package org.nauset.cli.observer;
 
+import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -35,12 +36,9 @@ import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.peer.LoopbackPorts;
+import org.nauset.validator.runtime.Observer;
 import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
-import io.grpc.ForwardingServerCall;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.nauset.validator.runtime.Observer;
 
 /** Four validators and one observer inside the test JVM, with TLS, signatures and fsync. */
 final class ObservedCluster implements AutoCloseable {
@@ -55,11 +53,14 @@ final class ObservedCluster implements AutoCloseable {
     ObservedCluster(Path directory) {
         layout = new ClusterLayout(directory);
         int nodeCount = VALIDATOR_COUNT + 1;
-        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(nodeCount, List.of(ValidatorAddresses.LOOPBACK_HOST),
+        List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
+                nodeCount,
+                List.of(ValidatorAddresses.LOOPBACK_HOST),
                 LoopbackPorts.reservePorts(nodeCount * ValidatorAddresses.PORTS_PER_VALIDATOR));
         TestClusterWriter.writeCluster(
                 TestClusterOptions.createDefaults(directory, addresses.subList(0, VALIDATOR_COUNT), 1)
-                        .withValidatorSettings(_ -> Map.of("min_free_disk_bytes", 0, "peer_thread_count", 1, "client_thread_count", 1)),
+                        .withValidatorSettings(_ ->
+                                Map.of("min_free_disk_bytes", 0, "peer_thread_count", 1, "client_thread_count", 1)),
                 addresses.subList(VALIDATOR_COUNT, nodeCount));
         appendSetting("observer.toml", "min_free_disk_bytes = 0");
         appendSetting("validator.toml", "min_free_disk_bytes = 0");
@@ -84,17 +85,20 @@ final class ObservedCluster implements AutoCloseable {
 
     /** @param chunkFilters by validator index; each returns what is sent to an observer instead of a chunk, or null */
     List<Validator> startValidators(Map<Integer, ChunkFilter> chunkFilters) {
-        return IntStream.range(0, VALIDATOR_COUNT).mapToObj(index -> {
-            ChunkFilter filter = chunkFilters.getOrDefault(index, chunk -> chunk);
-            Validator validator = Validator.start(ValidatorConfig.read(layout.getValidatorConfigFile(index)), new ValidatorExtensions() {
-                @Override
-                public List<ServerInterceptor> getInterceptors() {
-                    return List.of(filter);
-                }
-            });
-            cleanups.push(validator::close);
-            return validator;
-        }).toList();
+        return IntStream.range(0, VALIDATOR_COUNT)
+                .mapToObj(index -> {
+                    ChunkFilter filter = chunkFilters.getOrDefault(index, chunk -> chunk);
+                    Validator validator = Validator.start(
+                            ValidatorConfig.read(layout.getValidatorConfigFile(index)), new ValidatorExtensions() {
+                                @Override
+                                public List<ServerInterceptor> getInterceptors() {
+                                    return List.of(filter);
+                                }
+                            });
+                    cleanups.push(validator::close);
+                    return validator;
+                })
+                .toList();
     }
 
     Observer startObserver() {
@@ -117,8 +121,12 @@ final class ObservedCluster implements AutoCloseable {
         List<Bytes> payloads = new ArrayList<>();
         Map<Long, Bytes> payloadsBySequence = new HashMap<>();
         List<Long> finalSequences = new CopyOnWriteArrayList<>();
-        try (Gateway gateway = Gateway.open(openContext(config), config.readCredentials(CallerRole.GATEWAY), GatewaySettings.DEFAULTS,
-                GatewayStart.FIRST_USE, receipt -> finalSequences.add(receipt.leaf().sequence()))) {
+        try (Gateway gateway = Gateway.open(
+                openContext(config),
+                config.readCredentials(CallerRole.GATEWAY),
+                GatewaySettings.DEFAULTS,
+                GatewayStart.FIRST_USE,
+                receipt -> finalSequences.add(receipt.leaf().sequence()))) {
             for (int index = 0; index < count; index++) {
                 byte[] payload = new byte[payloadBytes];
                 random.nextBytes(payload);
@@ -137,20 +145,24 @@ final class ObservedCluster implements AutoCloseable {
 
     @FunctionalInterface
     interface ChunkFilter extends ServerInterceptor {
-        @Nullable SyncChunk filterChunk(SyncChunk chunk);
+        @Nullable
+        SyncChunk filterChunk(SyncChunk chunk);
 
         @Override
-        default <Q, R> ServerCall.Listener<Q> interceptCall(ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            return next.startCall(new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
-                @Override
-                @SuppressWarnings("unchecked")
-                public void sendMessage(R message) {
-                    R sent = message instanceof SyncChunk chunk ? (R) filterChunk(chunk) : message;
-                    if (sent != null) {
-                        super.sendMessage(sent);
-                    }
-                }
-            }, headers);
+        default <Q, R> ServerCall.Listener<Q> interceptCall(
+                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            return next.startCall(
+                    new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+                        @Override
+                        @SuppressWarnings("unchecked")
+                        public void sendMessage(R message) {
+                            R sent = message instanceof SyncChunk chunk ? (R) filterChunk(chunk) : message;
+                            if (sent != null) {
+                                super.sendMessage(sent);
+                            }
+                        }
+                    },
+                    headers);
         }
     }
 }

@@ -1,5 +1,8 @@
 package org.nauset.cli.observer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,11 +46,8 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.validator.monitoring.HealthProbe;
 import org.nauset.validator.monitoring.MonitoringServer;
-import org.nauset.validator.runtime.Validator;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.nauset.validator.runtime.Observer;
-import io.grpc.ServerInterceptor;
+import org.nauset.validator.runtime.Validator;
 
 class ObserverTest {
     private static final int PAYMENT_COUNT = 40;
@@ -68,35 +68,47 @@ class ObserverTest {
     void oneHonestSourceSuppliesEveryBlock() {
         AtomicInteger corruptedCount = new AtomicInteger();
         cluster.startValidators(Map.of(
-                0, chunk -> {
-                    if (!isBlockReply(chunk)) {
-                        return chunk;
-                    }
-                    corruptedCount.incrementAndGet();
-                    byte[] content = chunk.getContent().toByteArray();
-                    content[content.length / 2] ^= 1;
-                    return chunk.toBuilder().setContent(ByteString.copyFrom(content)).build();
-                },
+                0,
+                        chunk -> {
+                            if (!isBlockReply(chunk)) {
+                                return chunk;
+                            }
+                            corruptedCount.incrementAndGet();
+                            byte[] content = chunk.getContent().toByteArray();
+                            content[content.length / 2] ^= 1;
+                            return chunk.toBuilder()
+                                    .setContent(ByteString.copyFrom(content))
+                                    .build();
+                        },
                 1, chunk -> isStatus(chunk) ? chunk : null,
-                2, chunk -> isStatus(chunk) ? createChunk(new PeerStatus(1L << 40, 1L << 40, 1, 0, new BitSet()), 9) : null));
+                2,
+                        chunk -> isStatus(chunk)
+                                ? createChunk(new PeerStatus(1L << 40, 1L << 40, 1, 0, new BitSet()), 9)
+                                : null));
         List<Bytes> expectedPayloads = cluster.submitPayments(PAYMENT_COUNT, 20_000);
         Observer observer = cluster.startObserver();
 
         assertThat(readPayloads(PAYMENT_COUNT)).isEqualTo(expectedPayloads);
-        Polling.waitUntil("the observer has asked the first validator", ObservedCluster.TIMEOUT, () -> corruptedCount.get() > 0);
+        Polling.waitUntil(
+                "the observer has asked the first validator", ObservedCluster.TIMEOUT, () -> corruptedCount.get() > 0);
         observer.throwIfFailed();
     }
 
     @Test
     void oversizedAndUnrequestedFramesEndOnlyTheirStream() {
         cluster.startValidators(Map.of(
-                0, chunk -> chunk.toBuilder().setRemainingBytes(Integer.MAX_VALUE).build(),
+                0,
+                        chunk -> chunk.toBuilder()
+                                .setRemainingBytes(Integer.MAX_VALUE)
+                                .build(),
                 1, _ -> createChunk(new BlockRequest(1, 1, 0, 1), 0)));
         List<Bytes> expectedPayloads = cluster.submitPayments(PAYMENT_COUNT, 300);
         Observer observer = cluster.startObserver();
 
         assertThat(readPayloads(PAYMENT_COUNT)).isEqualTo(expectedPayloads);
-        Polling.waitUntil("only the honest validators are connected", ObservedCluster.TIMEOUT,
+        Polling.waitUntil(
+                "only the honest validators are connected",
+                ObservedCluster.TIMEOUT,
                 () -> observer.getStatus().connectedPeers().equals(List.of(2, 3)));
     }
 
@@ -110,18 +122,28 @@ class ObserverTest {
         ClientContext context = cluster.openContext(config);
         Credentials credentials = config.readCredentials(CallerRole.READER);
 
-        try (HistoryClient history = new HistoryClient(context, credentials); ClusterClient client = new ClusterClient(context, credentials)) {
-            Polling.waitUntil("the observer has indexed the block", ObservedCluster.TIMEOUT, () -> hasReceipt(history, PAYMENT_COUNT - 1));
-            assertThat(history.findEndPosition(PAYMENT_COUNT, ObservedCluster.TIMEOUT)).isEqualTo(PAYMENT_COUNT);
+        try (HistoryClient history = new HistoryClient(context, credentials);
+                ClusterClient client = new ClusterClient(context, credentials)) {
+            Polling.waitUntil(
+                    "the observer has indexed the block",
+                    ObservedCluster.TIMEOUT,
+                    () -> hasReceipt(history, PAYMENT_COUNT - 1));
+            assertThat(history.findEndPosition(PAYMENT_COUNT, ObservedCluster.TIMEOUT))
+                    .isEqualTo(PAYMENT_COUNT);
 
             assertUnavailable(history::findEndPosition, "the end of the order is unknown");
-            assertUnavailable(() -> history.findEndPosition(PAYMENT_COUNT + 1, ObservedCluster.TIMEOUT), "the end of the order is unknown");
+            assertUnavailable(
+                    () -> history.findEndPosition(PAYMENT_COUNT + 1, ObservedCluster.TIMEOUT),
+                    "the end of the order is unknown");
             assertUnavailable(history::listClients, "the end of the order is unknown");
             assertUnavailable(() -> history.fetchReceipt(PAYMENT_COUNT), "observer");
             assertUnavailable(() -> history.findPosition(Instant.now().plusSeconds(3600)), "observer");
             assertUnavailable(() -> client.findClient(Digest.ZERO), "observer");
-            assertThatThrownBy(() -> client.getStatus(0)).isInstanceOf(ConfigException.class).hasMessageContaining("observer_address");
-            assertThatThrownBy(() -> client.getForkProofs(Member.OBSERVER_INDEX)).hasMessageContaining("needs a validator");
+            assertThatThrownBy(() -> client.getStatus(0))
+                    .isInstanceOf(ConfigException.class)
+                    .hasMessageContaining("observer_address");
+            assertThatThrownBy(() -> client.getForkProofs(Member.OBSERVER_INDEX))
+                    .hasMessageContaining("needs a validator");
         }
     }
 
@@ -139,10 +161,13 @@ class ObserverTest {
         try (EntryReader reader = openReader(PAYMENT_COUNT)) {
             Polling.waitUntil("the reader names the cause", ObservedCluster.TIMEOUT, () -> {
                 assertThat(reader.readBlock(Duration.ofMillis(50))).isNull();
-                return Objects.requireNonNull(reader.getLastError()).getMessage().contains("the observer is behind or cut off");
+                return Objects.requireNonNull(reader.getLastError())
+                        .getMessage()
+                        .contains("the observer is behind or cut off");
             });
         }
-        MonitoringServer.Health health = HealthProbe.requestHealth(cluster.readObserverConfig().metricsListenAddress(), "/readyz");
+        MonitoringServer.Health health =
+                HealthProbe.requestHealth(cluster.readObserverConfig().metricsListenAddress(), "/readyz");
         assertThat(Objects.requireNonNull(health).isHealthy()).isFalse();
         assertThat(health.detail()).contains("connectedCount=0 of validatorCount=4");
     }
@@ -153,7 +178,8 @@ class ObserverTest {
         cluster.editFile("reader.toml", text -> text.replaceAll("[0-9a-f]{64}", "1".repeat(64)));
 
         try (EntryReader reader = openReader(0)) {
-            assertThatThrownBy(() -> reader.readBlock(ObservedCluster.TIMEOUT)).hasMessageContaining("not endorsed by observer_public_key");
+            assertThatThrownBy(() -> reader.readBlock(ObservedCluster.TIMEOUT))
+                    .hasMessageContaining("not endorsed by observer_public_key");
         }
     }
 
@@ -167,7 +193,8 @@ class ObserverTest {
         OfflineStore.markRecovering(dataDirectory, genesis, 0);
         cluster.startObserver().close();
 
-        assertThatThrownBy(() -> OfflineStore.removeMark(dataDirectory, genesis, 0)).hasMessageContaining("it has no signing record");
+        assertThatThrownBy(() -> OfflineStore.removeMark(dataDirectory, genesis, 0))
+                .hasMessageContaining("it has no signing record");
     }
 
     @ParameterizedTest
@@ -185,7 +212,8 @@ class ObserverTest {
     void promotionWithABadSettingChangesNothing(String fileName, String line, String expectedMessage) {
         cluster.appendSetting(fileName, line);
 
-        assertThatThrownBy(() -> new Promotion(cluster.readObserverConfig(), Duration.ZERO).promoteObserver(/* isForced= */ true))
+        assertThatThrownBy(() -> new Promotion(cluster.readObserverConfig(), Duration.ZERO)
+                        .promoteObserver(/* isForced= */ true))
                 .hasMessageContaining(expectedMessage);
         assertThat(cluster.getObserverFile("state")).doesNotExist();
     }
@@ -221,15 +249,20 @@ class ObserverTest {
     }
 
     private static boolean isStatus(SyncChunk chunk) {
-        return chunk.getContent().size() < 100 && chunk.getContent().byteAt(0) == new PeerStatus(0, 0, 0, 0, new BitSet()).encode().toByteArray()[0];
+        return chunk.getContent().size() < 100
+                && chunk.getContent().byteAt(0)
+                        == new PeerStatus(0, 0, 0, 0, new BitSet()).encode().toByteArray()[0];
     }
 
     /** Only its first chunk. */
     private static boolean isBlockReply(SyncChunk chunk) {
-        return chunk.getContent().byteAt(0) == new BlockReply(0, List.of()).encode().toByteArray()[0];
+        return chunk.getContent().byteAt(0)
+                == new BlockReply(0, List.of()).encode().toByteArray()[0];
     }
 
     private static SyncChunk createChunk(PeerMessage message, int epoch) {
-        return SyncChunk.newBuilder().setContent(ApiMessages.toByteString(new EpochFrame(epoch, message.encode()).encode())).build();
+        return SyncChunk.newBuilder()
+                .setContent(ApiMessages.toByteString(new EpochFrame(epoch, message.encode()).encode()))
+                .build();
     }
 }

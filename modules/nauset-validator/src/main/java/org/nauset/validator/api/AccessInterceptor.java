@@ -53,7 +53,8 @@ final class AccessInterceptor implements ServerInterceptor {
                     "ReadInbox",
                     new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.ENTRY_STREAMS)),
             Map.entry(
-                    "Synchronize", new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.OBSERVER_STREAMS)),
+                    "Synchronize",
+                    new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.OBSERVER_STREAMS)),
             Map.entry("GetInboxHead", new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.QUERIES)),
             Map.entry("GetDirectory", STATUS_QUERY),
             Map.entry("GetGateway", HISTORY_QUERY),

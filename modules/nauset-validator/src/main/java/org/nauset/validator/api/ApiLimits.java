@@ -101,7 +101,10 @@ public record ApiLimits(
                 new SharedResource.Limits(
                         Math.max(MIN_ENTRY_STREAM_COUNT, MIN_ENTRY_STREAMS_PER_MEMBER * memberCount),
                         MAX_STREAMS_PER_CALLER);
-            case OBSERVER_STREAMS -> new SharedResource.Limits(Math.max(MIN_OBSERVER_STREAM_COUNT, MIN_OBSERVER_STREAMS_PER_MEMBER * memberCount), MAX_OBSERVER_STREAMS_PER_CALLER);
+            case OBSERVER_STREAMS ->
+                new SharedResource.Limits(
+                        Math.max(MIN_OBSERVER_STREAM_COUNT, MIN_OBSERVER_STREAMS_PER_MEMBER * memberCount),
+                        MAX_OBSERVER_STREAMS_PER_CALLER);
             case QUERIES -> new SharedResource.Limits(MAX_QUERY_COUNT, MAX_QUERIES_PER_CALLER);
             case BUFFERED_BYTES -> new SharedResource.Limits(maxBufferBytes, Long.MAX_VALUE);
         };

@@ -109,8 +109,8 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .addService(RequestParsing.wrapService(ServerInterceptors.intercept(service, interceptors)))
                 .addService(RequestParsing.wrapService(
                         ServerInterceptors.intercept(new HistoryService(context, feed, executors), interceptors)))
-                .addService(RequestParsing.wrapService(
-                        ServerInterceptors.intercept(new SyncService(context, feed, executors, resources), interceptors)))
+                .addService(RequestParsing.wrapService(ServerInterceptors.intercept(
+                        new SyncService(context, feed, executors, resources), interceptors)))
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)

@@ -45,7 +45,8 @@ final class CallerAuthenticator {
         // The signature comes first, so that only the key's holder learns whether it is enrolled.
         TokenAudience audience = verifySignature(token, EpochMetadata.readEpoch(headers), connection);
         checkEnrolment(session);
-        if (audience.validatorIndex() == Member.OBSERVER_INDEX || audience.equals(findAudience(context.getNewestEpoch()))) {
+        if (audience.validatorIndex() == Member.OBSERVER_INDEX
+                || audience.equals(findAudience(context.getNewestEpoch()))) {
             connection.addVerifiedToken(token, session.account());
         } else if (caller.role() == CallerRole.READER
                 && context.isRevoked(session)

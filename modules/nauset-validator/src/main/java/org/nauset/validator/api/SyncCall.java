@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import org.nauset.validator.api.fairness.SharedResource;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
 import java.util.Objects;
@@ -25,6 +24,7 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.protocol.grpc.SyncRequest;
+import org.nauset.validator.api.fairness.SharedResource;
 
 /**
  * One Synchronize call. It reads the next request only after it has sent the previous reply, so it holds at most one of each.
@@ -72,8 +72,10 @@ final class SyncCall implements StreamObserver<SyncRequest> {
             ServiceExecutors executors,
             BlockFeed feed,
             SnapshotLeases snapshotLeases,
-            int callIndex, SharedResource.Allocation bufferedBytes, ResponseStream<SyncChunk> responses) {
- this.bufferedBytes = bufferedBytes;
+            int callIndex,
+            SharedResource.Allocation bufferedBytes,
+            ResponseStream<SyncChunk> responses) {
+        this.bufferedBytes = bufferedBytes;
         this.context = context;
         this.feed = feed;
         this.snapshotLeases = snapshotLeases;
@@ -149,7 +151,8 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private void readOldBlocks() {
         BlockRequest request = archiveRequest.getAndSet(null);
         if (request != null) {
-            archiveReply.set(chargeReply(SyncServer.readBlocks(context.archive(), request).encoded()));
+            archiveReply.set(chargeReply(
+                    SyncServer.readBlocks(context.archive(), request).encoded()));
             sendStep.requestStep();
         }
     }

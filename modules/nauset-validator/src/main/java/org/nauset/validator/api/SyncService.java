@@ -1,13 +1,13 @@
 package org.nauset.validator.api;
 
-import java.util.Objects;
-import org.nauset.validator.api.fairness.SharedResource;
 import io.grpc.stub.StreamObserver;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nauset.consensus.sync.SnapshotLeases;
 import org.nauset.protocol.grpc.NausetObserverGrpc;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.protocol.grpc.SyncRequest;
+import org.nauset.validator.api.fairness.SharedResource;
 
 /** The call of observer.proto. It reads only the archive and the published status, so the consensus thread does nothing for it. */
 final class SyncService extends NausetObserverGrpc.NausetObserverImplBase {
@@ -24,7 +24,7 @@ final class SyncService extends NausetObserverGrpc.NausetObserverImplBase {
     private final SnapshotLeases snapshotLeases;
 
     SyncService(ApiContext context, BlockFeed feed, ServiceExecutors executors, ApiResources resources) {
- this.resources = resources;
+        this.resources = resources;
         this.context = context;
         this.feed = feed;
         this.executors = executors;
@@ -34,10 +34,17 @@ final class SyncService extends NausetObserverGrpc.NausetObserverImplBase {
     @Override
     public StreamObserver<SyncRequest> synchronize(StreamObserver<SyncChunk> observer) {
         CallSession session = CallSession.getCurrent();
-        SharedResource.Allocation bufferedBytes = Objects.requireNonNull(resources.tryAllocate(ResourceKind.BUFFERED_BYTES, session.account(), 0, session.connection()));
+        SharedResource.Allocation bufferedBytes = Objects.requireNonNull(
+                resources.tryAllocate(ResourceKind.BUFFERED_BYTES, session.account(), 0, session.connection()));
         CallSession.runAtEndOfCall(bufferedBytes::release);
         SyncCall call = new SyncCall(
-                context, executors, feed, snapshotLeases, callCount.incrementAndGet(), bufferedBytes, new ResponseStream<>(observer));
+                context,
+                executors,
+                feed,
+                snapshotLeases,
+                callCount.incrementAndGet(),
+                bufferedBytes,
+                new ResponseStream<>(observer));
         call.startCall();
         return call;
     }

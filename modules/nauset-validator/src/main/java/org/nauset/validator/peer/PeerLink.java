@@ -248,7 +248,8 @@ final class PeerLink {
 
     synchronized void handleConnectionClosed(PeerConnection closed, String reason) {
         if (closed == connection) {
-            yieldDelayMillis = System.nanoTime() - connectedNanos <= STABLE_CONNECTION_NANOS && connector.yieldCondition.getAsBoolean()
+            yieldDelayMillis = System.nanoTime() - connectedNanos <= STABLE_CONNECTION_NANOS
+                            && connector.yieldCondition.getAsBoolean()
                     ? Math.clamp(4 * yieldDelayMillis, 2 * MAX_REDIAL_DELAY_MILLIS, MAX_YIELD_DELAY_MILLIS)
                     : 0;
             connection = null;
@@ -344,7 +345,8 @@ final class PeerLink {
             return;
         }
         // The higher index always waits the longest delay, so that the two ends rarely dial at once.
-        long maxDelayMillis = Math.max(yieldDelayMillis, isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS);
+        long maxDelayMillis =
+                Math.max(yieldDelayMillis, isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS);
         backoffMillis = Math.min(MAX_REDIAL_DELAY_MILLIS, 2 * backoffMillis);
         isRedialScheduled = true;
         connector.scheduleTask(

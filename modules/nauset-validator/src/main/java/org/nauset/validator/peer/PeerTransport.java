@@ -1,6 +1,5 @@
 package org.nauset.validator.peer;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.ImmutableMap;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;

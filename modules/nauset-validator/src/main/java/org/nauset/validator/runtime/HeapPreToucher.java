@@ -104,7 +104,8 @@ public final class HeapPreToucher {
             if (toucher == null) {
                 return;
             }
-            // Only now, because every safepoint waits for this thread while it runs Java code. On saturated cores, an idle
+            // Only now, because every safepoint waits for this thread while it runs Java code. On saturated cores, an
+            // idle
             // thread needs many seconds to load the management classes.
             IdleScheduling.applyIfEnabled(Thread.currentThread().getName());
             while (true) {

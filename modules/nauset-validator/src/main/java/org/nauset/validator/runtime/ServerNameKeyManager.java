@@ -1,13 +1,14 @@
 package org.nauset.validator.runtime;
 
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.X509ExtendedKeyManager;
-import javax.net.ssl.ExtendedSSLSession;
-import javax.net.ssl.SNIHostName;
+import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
-import java.net.Socket;
 import java.security.cert.X509Certificate;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SNIHostName;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.X509ExtendedKeyManager;
+
 /** Presents a second identity to the clients that ask for its server name. Only for the server side of an SSLEngine. */
 final class ServerNameKeyManager extends X509ExtendedKeyManager {
     private static final String SECOND_ALIAS_PREFIX = "second/";
@@ -24,7 +25,8 @@ final class ServerNameKeyManager extends X509ExtendedKeyManager {
 
     @Override
     public String chooseEngineServerAlias(String keyType, Principal[] issuers, SSLEngine engine) {
-        return engine.getHandshakeSession() instanceof ExtendedSSLSession session && session.getRequestedServerNames().contains(secondName)
+        return engine.getHandshakeSession() instanceof ExtendedSSLSession session
+                        && session.getRequestedServerNames().contains(secondName)
                 ? SECOND_ALIAS_PREFIX + second.chooseEngineServerAlias(keyType, issuers, engine)
                 : first.chooseEngineServerAlias(keyType, issuers, engine);
     }

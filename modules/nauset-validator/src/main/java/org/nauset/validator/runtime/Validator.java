@@ -1,9 +1,9 @@
 package org.nauset.validator.runtime;
 
-import org.jspecify.annotations.Nullable;
-import org.nauset.protocol.crypto.SigningKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.validator.config.ValidatorConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,7 +15,11 @@ import org.slf4j.LoggerFactory;
 public final class Validator extends Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(Validator.class);
 
-    private Validator(ValidatorConfig config, ValidatorExtensions extensions, @Nullable SigningKey observerKey, Termination termination) {
+    private Validator(
+            ValidatorConfig config,
+            ValidatorExtensions extensions,
+            @Nullable SigningKey observerKey,
+            Termination termination) {
         super(termination, resources -> {
             reportMissingData(config);
             return new ValidatorAssembly(config, extensions, termination, resources).startValidator(observerKey);

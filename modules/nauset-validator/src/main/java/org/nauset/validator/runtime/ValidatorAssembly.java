@@ -1,15 +1,10 @@
 package org.nauset.validator.runtime;
 
-import javax.net.ssl.X509ExtendedKeyManager;
-import org.nauset.consensus.port.CoreStatus;
-import org.nauset.protocol.crypto.SigningKey;
-import org.nauset.protocol.encoding.Bytes;
-import org.nauset.protocol.genesis.Member;
-import org.nauset.protocol.tls.TlsIdentity;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
@@ -17,13 +12,18 @@ import org.nauset.consensus.epoch.EpochRunner;
 import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.CoreSettings;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.storage.LogStore;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.api.ApiContext;
@@ -127,7 +127,8 @@ final class ValidatorAssembly {
                         publisher::getStatus,
                         publisher,
                         termination::reportFailure),
-                config.network().clientListenAddress(), createClientKeyManager(observerKey));
+                config.network().clientListenAddress(),
+                createClientKeyManager(observerKey));
         publisher.setEpochListener((previous, current) -> {
             server.handleEpochChange(previous, current);
             certificate.scheduleUpdate(tasks, runner::getEpochChain, current.change(), transport::renewConnections);
@@ -156,8 +157,10 @@ final class ValidatorAssembly {
     private X509ExtendedKeyManager createClientKeyManager(@Nullable SigningKey observerKey) {
         return observerKey == null
                 ? certificate.getKeyManager()
-                : new ServerNameKeyManager(certificate.getKeyManager(),
-                        TlsIdentity.generate(signingContext, Member.OBSERVER_INDEX, observerKey).createKeyManager(),
+                : new ServerNameKeyManager(
+                        certificate.getKeyManager(),
+                        TlsIdentity.generate(signingContext, Member.OBSERVER_INDEX, observerKey)
+                                .createKeyManager(),
                         TlsIdentity.getServerName(Member.OBSERVER_INDEX));
     }
 

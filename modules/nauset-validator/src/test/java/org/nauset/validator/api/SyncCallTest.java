@@ -1,5 +1,7 @@
 package org.nauset.validator.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -21,15 +23,13 @@ import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.NausetObserverGrpc;
 import org.nauset.protocol.grpc.SyncChunk;
 import org.nauset.protocol.grpc.SyncRequest;
+import org.nauset.validator.api.ApiFixture.TestCaller;
 import org.nauset.validator.api.fairness.Account;
 import org.nauset.validator.api.fairness.CpuBudget;
 import org.nauset.validator.api.fairness.FairExecutor;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.nauset.protocol.grpc.NausetObserverGrpc;
-import org.nauset.validator.api.ApiFixture.TestCaller;
 
 class SyncCallTest {
     private final ApiFixture fixture = new ApiFixture();
@@ -59,7 +59,8 @@ class SyncCallTest {
 
     @Test
     void onlyEnrolledReadersMayObserve() throws Exception {
-        TestCaller stranger = TestCaller.create(CallerRole.READER, 0, Bytes.wrap(new byte[Ed25519Keys.SEED_SIZE_BYTES]));
+        TestCaller stranger =
+                TestCaller.create(CallerRole.READER, 0, Bytes.wrap(new byte[Ed25519Keys.SEED_SIZE_BYTES]));
         assertThat(startCall(stranger).waitForError().getCode()).isEqualTo(ErrorCode.NOT_ENROLLED);
         assertThat(startCall(ApiFixture.getGateway(0)).waitForError().getCode()).isEqualTo(ErrorCode.FORBIDDEN);
         assertThat(startCall(ApiFixture.getMember(0)).waitForError().getCode()).isEqualTo(ErrorCode.FORBIDDEN);
@@ -86,15 +87,18 @@ class SyncCallTest {
 
         sendFrame(call, new BlockRequest(7, block.getHeight(), 0, 1).encode());
 
-        ApiFixture.waitUntil(() -> fixture.getBufferedBytes(0) > ApiLimits.FLOW_CONTROL_WINDOW_BYTES + PeerMessage.SYNC_REPLY_BYTES);
-        assertThat(fixture.server.getResources().getAmount(ResourceKind.ENTRY_STREAMS, 0)).isZero();
+        ApiFixture.waitUntil(
+                () -> fixture.getBufferedBytes(0) > ApiLimits.FLOW_CONTROL_WINDOW_BYTES + PeerMessage.SYNC_REPLY_BYTES);
+        assertThat(fixture.server.getResources().getAmount(ResourceKind.ENTRY_STREAMS, 0))
+                .isZero();
         takeMessage(call, BlockReply.class);
         ApiFixture.waitUntil(() -> fixture.getBufferedBytes(0) == 0);
     }
 
     @Test
     void anyOtherFrameEndsTheCall() throws Exception {
-        for (Bytes frame : List.of(Bytes.EMPTY, new Ping(1).encode(), Bytes.wrap(new byte[1 << 16]), Bytes.wrap(new byte[] {12, 1}))) {
+        for (Bytes frame : List.of(
+                Bytes.EMPTY, new Ping(1).encode(), Bytes.wrap(new byte[1 << 16]), Bytes.wrap(new byte[] {12, 1}))) {
             ResponseRecorder<SyncRequest, SyncChunk> call = startCall(ApiFixture.READER);
             sendFrame(call, frame);
             call.drainResponses();
@@ -108,10 +112,13 @@ class SyncCallTest {
         long[] nowNanos = {0};
         Queue<Runnable> slices = new ArrayDeque<>();
         ObserverBudget budget = new ObserverBudget(new CpuBudget.Clocks(() -> nowNanos[0], () -> 0));
-        FairExecutor executor = new FairExecutor((slice, delayNanos) -> slices.add(() -> {
-            nowNanos[0] += delayNanos;
-            slice.run();
-        }), budget.getCpuBudget(), 0);
+        FairExecutor executor = new FairExecutor(
+                (slice, delayNanos) -> slices.add(() -> {
+                    nowNanos[0] += delayNanos;
+                    slice.run();
+                }),
+                budget.getCpuBudget(),
+                0);
         // As in a validator, where the second one reads the archive.
         var _ = new FairExecutor((_, _) -> {}, budget.getCpuBudget(), 0);
         long[] sentBytes = new long[2];
@@ -132,7 +139,8 @@ class SyncCallTest {
             slices.remove().run();
         }
 
-        assertThat(budget.getSentBytes() / 10.0 / ObserverBudget.MAX_BYTES_PER_SECOND).isBetween(0.95, 1.05);
+        assertThat(budget.getSentBytes() / 10.0 / ObserverBudget.MAX_BYTES_PER_SECOND)
+                .isBetween(0.95, 1.05);
         assertThat((double) sentBytes[1] / (double) budget.getSentBytes()).isBetween(0.45, 0.55);
     }
 
@@ -143,11 +151,15 @@ class SyncCallTest {
     }
 
     private static void sendFrame(ResponseRecorder<SyncRequest, SyncChunk> call, Bytes frame) {
-        call.getRequestStream().onNext(SyncRequest.newBuilder().setFrame(ApiMessages.toByteString(frame)).build());
+        call.getRequestStream()
+                .onNext(SyncRequest.newBuilder()
+                        .setFrame(ApiMessages.toByteString(frame))
+                        .build());
     }
 
     /** Skips the messages of other types. */
-    private static <T> T takeMessage(ResponseRecorder<SyncRequest, SyncChunk> call, Class<T> type) throws InterruptedException {
+    private static <T> T takeMessage(ResponseRecorder<SyncRequest, SyncChunk> call, Class<T> type)
+            throws InterruptedException {
         while (true) {
             ByteString frame = ByteString.EMPTY;
             SyncChunk chunk;
@@ -155,7 +167,8 @@ class SyncCallTest {
                 chunk = call.takeResponse();
                 frame = frame.concat(chunk.getContent());
             } while (chunk.getRemainingBytes() > 0);
-            PeerMessage message = PeerMessage.decode(EpochFrame.decode(ApiMessages.toBytes(frame)).message());
+            PeerMessage message = PeerMessage.decode(
+                    EpochFrame.decode(ApiMessages.toBytes(frame)).message());
             if (type.isInstance(message)) {
                 return type.cast(message);
             }

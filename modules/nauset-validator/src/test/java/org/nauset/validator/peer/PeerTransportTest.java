@@ -1,11 +1,11 @@
 package org.nauset.validator.peer;
 
-import com.google.common.base.Stopwatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.validator.runtime.TestSupport.findFreeAddress;
 import static org.nauset.validator.runtime.TestSupport.waitUntil;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +56,9 @@ class PeerTransportTest {
         TransportCluster.waitUntilLinked(first, 0, peer, 1);
         Node second = cluster.startNode(0, TestSupport.findFreeAddress(), cluster.addresses);
         second.transport.setYieldCondition(() -> true);
-        TestSupport.waitUntil("the second instance has connected", () -> second.transport.getStatistics(1).getConnectionCount() > 0);
+        TestSupport.waitUntil(
+                "the second instance has connected",
+                () -> second.transport.getStatistics(1).getConnectionCount() > 0);
 
         AtomicLong connectionCount = new AtomicLong();
         Stopwatch sinceReplacement = Stopwatch.createStarted();

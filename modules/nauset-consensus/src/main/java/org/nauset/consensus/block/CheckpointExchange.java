@@ -46,7 +46,7 @@ final class CheckpointExchange {
 
         private void addShare(int signer, CheckpointShare share) {
             if (share.headerDigest().equals(ownShare.headerDigest())) {
-                collector.addShare(signer, share.share());
+                collector.addShare(signer, share.share(), share.hint());
             }
         }
     }
@@ -87,6 +87,9 @@ final class CheckpointExchange {
         byte[] signature =
                 context.keys().checkpointShareKey().sign(Checkpoint.createMessage(cluster.getSigningContext(), digest));
         CheckpointShare share = new CheckpointShare(header.height(), digest, Bytes.wrap(signature));
+        if (cluster.getCommittee().getRules().hasShareHints()) {
+            share = share.withHint(Bytes.wrap(cluster.getSchemes().computeShareHint(signature)));
+        }
         outbox.broadcastWithin(settings.tuning().checkpointShareDelayMillis(), share);
         return share;
     }

@@ -1,6 +1,7 @@
 package org.nauset.consensus.crypto;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -21,13 +22,21 @@ import org.nauset.protocol.crypto.BlsKeys;
 final class MultiScalarMultiplication {
     private static final int AFFINE_POINT_SIZE_BYTES = 96;
     private static final int PROJECTIVE_POINT_SIZE_BYTES = 144;
-    /** The bit of the first byte of a compressed point that selects the sign of y. */
-    private static final int SIGN_FLAG = 0x20;
+    /** The other bits of a point's first byte are flags, which are 0 in the uncompressed encoding. */
+    private static final int COORDINATE_MASK = 0x1f;
 
     private static final int BLST_SUCCESS = 0;
 
     private static final MethodHandle UNCOMPRESS =
             findFunction("blst_p1_uncompress", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+    private static final MethodHandle DESERIALIZE =
+            findFunction("blst_p1_deserialize", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS));
+    private static final MethodHandle COMPRESS_AFFINE =
+            findFunction("blst_p1_affine_compress", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
+    private static final MethodHandle SERIALIZE_AFFINE =
+            findFunction("blst_p1_affine_serialize", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
+    private static final MethodHandle NEGATE_COORDINATE =
+            findFunction("blst_fp_cneg", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, JAVA_BOOLEAN));
     private static final MethodHandle COMPRESS =
             findFunction("blst_p1_compress", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS));
     private static final MethodHandle MULTIPLY =
@@ -43,6 +52,8 @@ final class MultiScalarMultiplication {
     /**
      * Returns {@code commonFactor * sum(weights[i] * points[i])}, compressed. If a point is malformed, returns zero
      * bytes, which encode no point. Subgroup membership is not checked.
+     *
+     * @param points compressed, and each optionally followed by the result of {@link #computeYCoordinate}
      */
     static byte[] multiplyPoints(byte[][] points, List<BigInteger> weights, BigInteger commonFactor) {
         int weightSizeBytes = 1;
@@ -51,20 +62,17 @@ final class MultiScalarMultiplication {
                     Math.max(weightSizeBytes, Math.ceilDiv(weight.abs().bitLength(), Byte.SIZE));
         }
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment compressedPoint = arena.allocate(SIGNATURE_SIZE_BYTES);
+            MemorySegment buffer = arena.allocate(AFFINE_POINT_SIZE_BYTES);
             MemorySegment affinePoints = arena.allocate((long) AFFINE_POINT_SIZE_BYTES * points.length, Long.BYTES);
             MemorySegment scalars = arena.allocate((long) weightSizeBytes * points.length);
             for (int i = 0; i < points.length; i++) {
-                if (points[i].length != SIGNATURE_SIZE_BYTES) {
-                    return new byte[SIGNATURE_SIZE_BYTES];
-                }
-                compressedPoint.copyFrom(MemorySegment.ofArray(points[i]));
-                if (weights.get(i).signum() < 0) {
-                    compressedPoint.set(JAVA_BYTE, 0, (byte) (points[i][0] ^ SIGN_FLAG));
-                }
                 MemorySegment affinePoint = affinePoints.asSlice((long) i * AFFINE_POINT_SIZE_BYTES);
-                if ((int) UNCOMPRESS.invokeExact(affinePoint, compressedPoint) != BLST_SUCCESS) {
+                if (!decodePoint(points[i], buffer, affinePoint)) {
                     return new byte[SIGNATURE_SIZE_BYTES];
+                }
+                if (weights.get(i).signum() < 0) {
+                    MemorySegment yCoordinate = affinePoint.asSlice(AFFINE_POINT_SIZE_BYTES / 2);
+                    NEGATE_COORDINATE.invokeExact(yCoordinate, yCoordinate, true);
                 }
                 writeLittleEndian(weights.get(i).abs(), scalars.asSlice((long) i * weightSizeBytes, weightSizeBytes));
             }
@@ -81,11 +89,44 @@ final class MultiScalarMultiplication {
             MemorySegment factor = arena.allocate(SCALAR_SIZE_BYTES, Long.BYTES);
             writeLittleEndian(commonFactor, factor);
             MULTIPLY.invokeExact(sum, sum, factor, (long) BlsKeys.GROUP_ORDER.bitLength());
-            COMPRESS.invokeExact(compressedPoint, sum);
-            return compressedPoint.toArray(JAVA_BYTE);
+            COMPRESS.invokeExact(buffer, sum);
+            return buffer.asSlice(0, SIGNATURE_SIZE_BYTES).toArray(JAVA_BYTE);
         } catch (Throwable e) {
             throw new IllegalStateException("multi-scalar multiplication failed, pointCount=" + points.length, e);
         }
+    }
+
+    /** Returns zero bytes if point is malformed. */
+    static byte[] computeYCoordinate(byte[] point) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment buffer = arena.allocate(AFFINE_POINT_SIZE_BYTES);
+            MemorySegment affinePoint = arena.allocate(AFFINE_POINT_SIZE_BYTES, Long.BYTES);
+            if (!decodePoint(point, buffer, affinePoint)) {
+                return new byte[SIGNATURE_SIZE_BYTES];
+            }
+            SERIALIZE_AFFINE.invokeExact(buffer, affinePoint);
+            return buffer.asSlice(SIGNATURE_SIZE_BYTES).toArray(JAVA_BYTE);
+        } catch (Throwable e) {
+            throw new IllegalStateException("decompressing a point failed", e);
+        }
+    }
+
+    /** The result depends only on the compressed point. A y coordinate that matches it saves a square root. */
+    private static boolean decodePoint(byte[] point, MemorySegment buffer, MemorySegment affinePoint) throws Throwable {
+        if (point.length != SIGNATURE_SIZE_BYTES && point.length != AFFINE_POINT_SIZE_BYTES) {
+            return false;
+        }
+        MemorySegment compressedPoint = MemorySegment.ofArray(point).asSlice(0, SIGNATURE_SIZE_BYTES);
+        if (point.length == AFFINE_POINT_SIZE_BYTES) {
+            buffer.copyFrom(MemorySegment.ofArray(point)).set(JAVA_BYTE, 0, (byte) (point[0] & COORDINATE_MASK));
+            if ((int) DESERIALIZE.invokeExact(affinePoint, buffer) == BLST_SUCCESS) {
+                COMPRESS_AFFINE.invokeExact(buffer, affinePoint);
+                if (buffer.asSlice(0, SIGNATURE_SIZE_BYTES).mismatch(compressedPoint) < 0) {
+                    return true;
+                }
+            }
+        }
+        return (int) UNCOMPRESS.invokeExact(affinePoint, buffer.copyFrom(compressedPoint)) == BLST_SUCCESS;
     }
 
     /** blst reads the list {first element, NULL} as one contiguous array. */

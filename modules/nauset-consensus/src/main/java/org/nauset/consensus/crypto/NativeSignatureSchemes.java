@@ -36,6 +36,11 @@ public class NativeSignatureSchemes extends NativeKeyDecoder implements Signatur
     }
 
     @Override
+    public byte[] computeShareHint(byte[] share) {
+        return MultiScalarMultiplication.computeYCoordinate(share);
+    }
+
+    @Override
     public byte[] combineShares(int[] signerIndexes, byte[][] shares) {
         if (signerIndexes.length != shares.length || shares.length == 0) {
             throw new IllegalArgumentException("signerCount=%s, shareCount=%s; expected equal positive counts"

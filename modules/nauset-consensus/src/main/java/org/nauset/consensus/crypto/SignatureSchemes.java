@@ -14,11 +14,14 @@ public interface SignatureSchemes extends KeyDecoder {
 
     /**
      * Interpolates threshold signature shares, without verifying them or the result. If a share is malformed, the
-     * result fails verification.
+     * result fails verification. A share may be followed by its {@link #computeShareHint}; a wrong hint costs only time.
      *
      * @param signerIndexes distinct validator indexes, in any order; {@code shares[i]} is from {@code signerIndexes[i]}
      */
     byte[] combineShares(int[] signerIndexes, byte[][] shares);
+
+    /** Returns as many bytes as a share has, with which {@link #combineShares} need not decompress it. */
+    byte[] computeShareHint(byte[] share);
 
     /** True if each signature is valid for the message at its index, under one BLS key. It takes one pairing. */
     boolean verifySignatures(VerifyingKey key, List<byte[]> messages, List<byte[]> signatures);

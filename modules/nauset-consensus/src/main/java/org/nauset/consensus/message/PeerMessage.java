@@ -82,7 +82,8 @@ public sealed interface PeerMessage
         ACKNOWLEDGEMENT(Acknowledgement::read, false, PeerVersion.V4),
         UPLINK_PROBE(UplinkProbe::read, false, PeerVersion.V4),
         FORWARDING_ALLOWANCE(ForwardingAllowance::read, false, PeerVersion.V4),
-        FORWARDED_ENVELOPES(ForwardedEnvelopes::read, false, PeerVersion.V4);
+        FORWARDED_ENVELOPES(ForwardedEnvelopes::read, false, PeerVersion.V4),
+        HINTED_CHECKPOINT_SHARE(CheckpointShare::readWithHint, false, PeerVersion.V4);
 
         private static final Type[] BY_CODE = values();
 

@@ -1,5 +1,6 @@
 package org.nauset.consensus.threshold;
 
+import org.nauset.protocol.encoding.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -32,7 +33,11 @@ public final class ShareCombiner {
     /** The first one's shares are being searched. */
     private final Deque<Attempt> failedAttempts = new ArrayDeque<>();
 
-    private record Share(int signer, Bytes value) {}
+    private record Share(int signer, Bytes value, Bytes hint) {
+        byte[] appendHint() {
+            return new ByteWriter(value.getLength() + hint.getLength()).writeFixedBytes(value).writeFixedBytes(hint).toBytes().toByteArray();
+        }
+    }
 
     private record Attempt(Collector collector, List<Share> shares) {}
 
@@ -78,7 +83,7 @@ public final class ShareCombiner {
     private Optional<Bytes> combineShares(byte[] message, List<Share> shares) {
         byte[] signature = schemes.combineShares(
                 shares.stream().mapToInt(Share::signer).toArray(),
-                shares.stream().map(share -> share.value().toByteArray()).toArray(byte[][]::new));
+                shares.stream().map(Share::appendHint).toArray(byte[][]::new));
         return key.groupKey().verify(message, signature) ? Optional.of(Bytes.wrap(signature)) : Optional.empty();
     }
 
@@ -122,7 +127,7 @@ public final class ShareCombiner {
     public final class Collector {
         private final byte[] message;
         private final Consumer<Bytes> onSignature;
-        private final Map<Integer, Bytes> shares = new LinkedHashMap<>();
+        private final Map<Integer, Share> shares = new LinkedHashMap<>();
         private boolean isCombining;
 
         private Collector(byte[] message, Consumer<Bytes> onSignature) {
@@ -132,7 +137,12 @@ public final class ShareCombiner {
 
         /** The share must come from signer's own unit or connection, because a bad one excludes signer. */
         public void addShare(int signer, Bytes share) {
-            if (!offenders.get(signer) && shares.putIfAbsent(signer, share) == null) {
+            addShare(signer, share, Bytes.EMPTY);
+        }
+
+        /** @param hint empty, or what signer claims to be {@link SignatureSchemes#computeShareHint} */
+        public void addShare(int signer, Bytes share, Bytes hint) {
+            if (!offenders.get(signer) && shares.putIfAbsent(signer, new Share(signer, share, hint)) == null) {
                 startAttempt();
             }
         }
@@ -145,10 +155,9 @@ public final class ShareCombiner {
             if (isCombining || shares.size() < key.threshold()) {
                 return;
             }
-            List<Share> selectedShares = shares.entrySet().stream()
-                    .filter(entry -> !offenders.get(entry.getKey()))
+            List<Share> selectedShares = shares.values().stream()
+                    .filter(share -> !offenders.get(share.signer()))
                     .limit(key.threshold())
-                    .map(entry -> new Share(entry.getKey(), entry.getValue()))
                     .toList();
             if (selectedShares.size() < key.threshold()) {
                 return;

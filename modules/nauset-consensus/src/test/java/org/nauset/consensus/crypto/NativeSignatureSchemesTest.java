@@ -1,5 +1,7 @@
 package org.nauset.consensus.crypto;
 
+import supranational.blst.P1_Affine;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -57,6 +59,28 @@ class NativeSignatureSchemesTest {
         for (byte[] badShare : badShares) {
             shares[2] = badShare;
             assertThat(groupKey.verify(MESSAGE, combineRandomSubset(shares, 3))).isFalse();
+        }
+    }
+
+    @Test
+    void hintsNeverChangeTheResult() {
+        byte[][] shares = signShares(ThresholdDealer.dealKeys(3, 3, random));
+        byte[] validShare = shares[2];
+        byte[] negatedShare = validShare.clone();
+        negatedShare[0] ^= 0x20;
+        byte[] unflaggedShare = validShare.clone();
+        unflaggedShare[0] &= 0x1f;
+        byte[] infinity = new byte[48];
+        infinity[0] = (byte) 0xc0;
+        List<byte[]> candidates = List.of(validShare, negatedShare, unflaggedShare, shares[0], infinity, new byte[48]);
+        assertThat(schemes.computeShareHint(validShare)).isEqualTo(Arrays.copyOfRange(new P1_Affine(validShare).serialize(), 48, 96));
+        for (byte[] share : candidates) {
+            shares[2] = share;
+            byte[] expectedResult = combineRandomSubset(shares, 3);
+            for (byte[] hintedShare : candidates) {
+                shares[2] = ByteBuffer.allocate(96).put(share).put(schemes.computeShareHint(hintedShare)).array();
+                assertThat(combineRandomSubset(shares, 3)).isEqualTo(expectedResult);
+            }
         }
     }
 

@@ -67,6 +67,11 @@ public record ProtocolRules(int version) {
         return version >= SESSION_VERSION;
     }
 
+    /** A checkpoint share is sent with its y coordinate. */
+    public boolean hasShareHints() {
+        return version >= SESSION_VERSION;
+    }
+
     /** Validators grant byte credit to gateways. */
     public boolean grantsCredit() {
         return version >= SESSION_VERSION;

@@ -135,7 +135,7 @@ public class FastSignatureSchemes implements SignatureSchemes {
         long sumDenominator = 1;
         for (int i = 0; i < shares.length; i++) {
             long numerator = decodeElement(shares[i]);
-            if (!Arrays.equals(shares[i], encodeElement(numerator, BlsKeys.SIGNATURE_SIZE_BYTES))) {
+            if (!Arrays.equals(Arrays.copyOf(shares[i], BlsKeys.SIGNATURE_SIZE_BYTES), encodeElement(numerator, BlsKeys.SIGNATURE_SIZE_BYTES))) {
                 return new byte[BlsKeys.SIGNATURE_SIZE_BYTES];
             }
             long denominator = 1;
@@ -153,6 +153,11 @@ public class FastSignatureSchemes implements SignatureSchemes {
         }
         return encodeElement(
                 multiplyElements(sumNumerator, invertElement(sumDenominator)), BlsKeys.SIGNATURE_SIZE_BYTES);
+    }
+
+    @Override
+    public byte[] computeShareHint(byte[] share) {
+        return new byte[BlsKeys.SIGNATURE_SIZE_BYTES];
     }
 
     private static byte[] encodeElement(long element, int sizeBytes) {

@@ -72,24 +72,24 @@ final class MultiScalarMultiplication {
                 }
                 if (weights.get(i).signum() < 0) {
                     MemorySegment yCoordinate = affinePoint.asSlice(AFFINE_POINT_SIZE_BYTES / 2);
-                    NEGATE_COORDINATE.invokeExact(yCoordinate, yCoordinate, true);
+                    NEGATE_COORDINATE.invoke(yCoordinate, yCoordinate, true);
                 }
                 writeLittleEndian(weights.get(i).abs(), scalars.asSlice((long) i * weightSizeBytes, weightSizeBytes));
             }
             MemorySegment sum = arena.allocate(PROJECTIVE_POINT_SIZE_BYTES, Long.BYTES);
             long pointCount = points.length;
-            PIPPENGER.invokeExact(
+            PIPPENGER.invoke(
                     sum,
                     createPointerList(arena, affinePoints),
                     pointCount,
                     createPointerList(arena, scalars),
                     (long) weightSizeBytes * Byte.SIZE,
-                    arena.allocate((long) GET_SCRATCH_SIZE.invokeExact(pointCount), Long.BYTES));
+                    arena.allocate((long) GET_SCRATCH_SIZE.invoke(pointCount), Long.BYTES));
 
             MemorySegment factor = arena.allocate(SCALAR_SIZE_BYTES, Long.BYTES);
             writeLittleEndian(commonFactor, factor);
-            MULTIPLY.invokeExact(sum, sum, factor, (long) BlsKeys.GROUP_ORDER.bitLength());
-            COMPRESS.invokeExact(buffer, sum);
+            MULTIPLY.invoke(sum, sum, factor, (long) BlsKeys.GROUP_ORDER.bitLength());
+            COMPRESS.invoke(buffer, sum);
             return buffer.asSlice(0, SIGNATURE_SIZE_BYTES).toArray(JAVA_BYTE);
         } catch (Throwable e) {
             throw new IllegalStateException("multi-scalar multiplication failed, pointCount=" + points.length, e);
@@ -104,7 +104,7 @@ final class MultiScalarMultiplication {
             if (!decodePoint(point, buffer, affinePoint)) {
                 return new byte[SIGNATURE_SIZE_BYTES];
             }
-            SERIALIZE_AFFINE.invokeExact(buffer, affinePoint);
+            SERIALIZE_AFFINE.invoke(buffer, affinePoint);
             return buffer.asSlice(SIGNATURE_SIZE_BYTES).toArray(JAVA_BYTE);
         } catch (Throwable e) {
             throw new IllegalStateException("decompressing a point failed", e);
@@ -119,14 +119,14 @@ final class MultiScalarMultiplication {
         MemorySegment compressedPoint = MemorySegment.ofArray(point).asSlice(0, SIGNATURE_SIZE_BYTES);
         if (point.length == AFFINE_POINT_SIZE_BYTES) {
             buffer.copyFrom(MemorySegment.ofArray(point)).set(JAVA_BYTE, 0, (byte) (point[0] & COORDINATE_MASK));
-            if ((int) DESERIALIZE.invokeExact(affinePoint, buffer) == BLST_SUCCESS) {
-                COMPRESS_AFFINE.invokeExact(buffer, affinePoint);
+            if ((int) DESERIALIZE.invoke(affinePoint, buffer) == BLST_SUCCESS) {
+                COMPRESS_AFFINE.invoke(buffer, affinePoint);
                 if (buffer.asSlice(0, SIGNATURE_SIZE_BYTES).mismatch(compressedPoint) < 0) {
                     return true;
                 }
             }
         }
-        return (int) UNCOMPRESS.invokeExact(affinePoint, buffer.copyFrom(compressedPoint)) == BLST_SUCCESS;
+        return (int) UNCOMPRESS.invoke(affinePoint, buffer.copyFrom(compressedPoint)) == BLST_SUCCESS;
     }
 
     /** blst reads the list {first element, NULL} as one contiguous array. */

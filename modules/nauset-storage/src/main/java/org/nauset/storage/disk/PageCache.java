@@ -24,10 +24,10 @@ final class PageCache {
     /** Frees the file's clean pages. Error codes are ignored, because the content does not depend on the call. */
     static void evictFile(Path path) {
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY);
+            int descriptor = (int) OPEN.invoke(arena.allocateFrom(path.toString()), O_RDONLY);
             if (descriptor >= 0) {
-                ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-                CLOSE.invokeExact(descriptor);
+                ADVISE.invoke(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+                CLOSE.invoke(descriptor);
             }
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call posix_fadvise for path=" + path, failure);

@@ -131,7 +131,7 @@ public final class HeapPreToucher {
     /** Error codes are ignored: before Linux 5.14, and in uncommitted regions, the pages are mapped on first use. */
     private static void touchChunk(MethodHandle madvise, long address) {
         try {
-            madvise.invokeExact(address, CHUNK_BYTES, MADV_POPULATE_WRITE);
+            madvise.invoke(address, CHUNK_BYTES, MADV_POPULATE_WRITE);
         } catch (Throwable failure) {
             throw new IllegalStateException("cannot call madvise for address=" + Long.toHexString(address), failure);
         }

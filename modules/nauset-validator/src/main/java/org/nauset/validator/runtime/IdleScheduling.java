@@ -44,7 +44,7 @@ final class IdleScheduling {
                 "sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
         for (int threadId : findThreadIds(threadNamePrefix)) {
             try (Arena arena = Arena.ofConfined()) {
-                setScheduler.invokeExact(threadId, SCHED_IDLE, arena.allocateFrom(JAVA_INT, 0));
+                setScheduler.invoke(threadId, SCHED_IDLE, arena.allocateFrom(JAVA_INT, 0));
             } catch (Throwable failure) {
                 throw new IllegalStateException("cannot call sched_setscheduler for threadId=" + threadId, failure);
             }

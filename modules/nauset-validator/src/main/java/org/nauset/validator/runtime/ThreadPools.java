@@ -1,5 +1,6 @@
 package org.nauset.validator.runtime;
 
+import java.util.Map;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -26,6 +27,15 @@ final class ThreadPools {
             "store-write",
             "store-sync");
 
+    /** The shorter a pool's tasks, the sooner it gets a processor. No round waits for a signature check. */
+    private static final Map<String, TimeSlice> SLICES_BY_POOL = Map.of(
+            "store-write", new TimeSlice(200, false),
+            "store-sync", new TimeSlice(200, false),
+            "consensus", new TimeSlice(500, false),
+            "peer", new TimeSlice(500, false),
+            "critical", new TimeSlice(1000, false),
+            "verification", new TimeSlice(10_000, true));
+
     private final Consumer<Throwable> onFailure;
 
     ThreadPools(Consumer<Throwable> onFailure) {
@@ -37,12 +47,20 @@ final class ThreadPools {
         AtomicInteger nextIndex = new AtomicInteger();
         return task -> {
             // Netty caches buffers per thread only on threads of this class.
-            Thread thread = new FastThreadLocalThread(task, "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
+            Thread thread = new FastThreadLocalThread(() -> runWithSlice(poolName, task), "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
             thread.setDaemon(true);
             thread.setPriority(getPriority(poolName));
             thread.setUncaughtExceptionHandler((ignored, failure) -> onFailure.accept(failure));
             return thread;
         };
+    }
+
+    private static void runWithSlice(String poolName, Runnable task) {
+        TimeSlice slice = SLICES_BY_POOL.get(poolName);
+        if (slice != null) {
+            slice.applyToCurrentThread();
+        }
+        task.run();
     }
 
     /** validator.options maps the two low priorities to nice values. */

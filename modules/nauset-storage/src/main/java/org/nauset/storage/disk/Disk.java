@@ -50,6 +50,9 @@ public interface Disk {
     /** A hint that the file is durable and unlikely to be read soon. Does nothing if the file does not exist. */
     default void evictCachedPages(String name) {}
 
+    /** A hint that the file will be synced soon. It does not wait, and makes nothing durable. */
+    default void startWriteback(String name) {}
+
     default boolean hasFile(String name) throws IOException {
         try {
             openForReading(name).close();

@@ -48,6 +48,11 @@ public abstract class ForwardingDisk implements Disk {
     }
 
     @Override
+    public void startWriteback(String name) {
+        disk.startWriteback(name);
+    }
+
+    @Override
     public long getFreeBytes() throws IOException {
         return disk.getFreeBytes();
     }

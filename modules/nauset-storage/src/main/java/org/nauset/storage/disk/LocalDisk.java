@@ -96,6 +96,13 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public void startWriteback(String name) {
+        if (LinuxFunctions.IS_AVAILABLE) {
+            PageCache.startWriteback(directory.resolve(name));
+        }
+    }
+
+    @Override
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
     }

@@ -300,6 +300,10 @@ public final class StoreFiles {
         }
     }
 
+    public void startWriteback(long segmentNumber) {
+        disk.startWriteback(formatPath(FileKind.SEGMENT, segmentNumber));
+    }
+
     /** Frees the page cache of a segment or block file. */
     public void evictDataFile(long number) {
         disk.evictCachedPages(formatPath(dataKind, number));

@@ -35,8 +35,8 @@ public final class LogWriter {
 
     private record SyncWaiter(long totalBytes, Runnable onDurable) {}
 
-    /** Less than this waits for more records or a sync: writing it takes about as long as waking the write thread. */
-    private static final int WAKE_UP_BYTES = 32 << 10;
+    /** Less than this waits for more records or a sync, because each write wakes a thread and starts a disk operation. */
+    private static final int WAKE_UP_BYTES = 128 << 10;
 
     /** Records below this size are merged into one system call; copying a larger one would cost more than the call. */
     private static final int MERGE_BUFFER_BYTES = 64 << 10;
@@ -216,6 +216,9 @@ public final class LogWriter {
         }
         if (Math.min(requestedBytes, written.totalBytes()) > syncStartedBytes) {
             scheduleSync();
+        } else if (written.totalBytes() > syncStartedBytes && !isSyncScheduled.get()) {
+            // The next own unit waits for the fsync of all its ancestors (journal/round-latency.md).
+            files.startWriteback(Locations.getSegment(written.endLocation()));
         }
     }
 

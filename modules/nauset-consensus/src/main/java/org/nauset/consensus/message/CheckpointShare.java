@@ -24,7 +24,6 @@ public record CheckpointShare(long height, Digest headerDigest, Bytes share, Byt
         return read(reader).withHint(reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));
     }
 
-
     static CheckpointShare read(ByteReader reader) {
         return new CheckpointShare(
                 reader.readCounter("height"), reader.readDigest(), reader.copyFixedBytes(Checkpoint.SIGNATURE_BYTES));

@@ -1,6 +1,5 @@
 package org.nauset.consensus.threshold;
 
-import org.nauset.protocol.encoding.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.crypto.ThresholdKey;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
@@ -35,7 +35,11 @@ public final class ShareCombiner {
 
     private record Share(int signer, Bytes value, Bytes hint) {
         byte[] appendHint() {
-            return new ByteWriter(value.getLength() + hint.getLength()).writeFixedBytes(value).writeFixedBytes(hint).toBytes().toByteArray();
+            return new ByteWriter(value.getLength() + hint.getLength())
+                    .writeFixedBytes(value)
+                    .writeFixedBytes(hint)
+                    .toBytes()
+                    .toByteArray();
         }
     }
 

@@ -1,9 +1,8 @@
 package org.nauset.consensus.crypto;
 
-import supranational.blst.P1_Affine;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +16,7 @@ import org.nauset.protocol.crypto.BlsKeys;
 import org.nauset.protocol.crypto.DealtKeys;
 import org.nauset.protocol.crypto.ThresholdDealer;
 import org.nauset.protocol.crypto.VerifyingKey;
+import supranational.blst.P1_Affine;
 
 class NativeSignatureSchemesTest {
     private static final byte[] MESSAGE = {7};
@@ -73,12 +73,16 @@ class NativeSignatureSchemesTest {
         byte[] infinity = new byte[48];
         infinity[0] = (byte) 0xc0;
         List<byte[]> candidates = List.of(validShare, negatedShare, unflaggedShare, shares[0], infinity, new byte[48]);
-        assertThat(schemes.computeShareHint(validShare)).isEqualTo(Arrays.copyOfRange(new P1_Affine(validShare).serialize(), 48, 96));
+        assertThat(schemes.computeShareHint(validShare))
+                .isEqualTo(Arrays.copyOfRange(new P1_Affine(validShare).serialize(), 48, 96));
         for (byte[] share : candidates) {
             shares[2] = share;
             byte[] expectedResult = combineRandomSubset(shares, 3);
             for (byte[] hintedShare : candidates) {
-                shares[2] = ByteBuffer.allocate(96).put(share).put(schemes.computeShareHint(hintedShare)).array();
+                shares[2] = ByteBuffer.allocate(96)
+                        .put(share)
+                        .put(schemes.computeShareHint(hintedShare))
+                        .array();
                 assertThat(combineRandomSubset(shares, 3)).isEqualTo(expectedResult);
             }
         }

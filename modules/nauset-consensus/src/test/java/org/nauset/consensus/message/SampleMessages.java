@@ -59,7 +59,8 @@ public final class SampleMessages {
             case FETCH_REPLY ->
                 new FetchReply(samples.createReference(), samples.createList(0, 4, samples::createDigest));
             case CHECKPOINT_SHARE -> new CheckpointShare(samples.createCounter(), samples.createDigest(), share);
-            case HINTED_CHECKPOINT_SHARE -> new CheckpointShare(samples.createCounter(), samples.createDigest(), share, share);
+            case HINTED_CHECKPOINT_SHARE ->
+                new CheckpointShare(samples.createCounter(), samples.createDigest(), share, share);
             case ATTESTATION -> new Attestation(samples.createList(0, 3, samples::createReference));
             case ACKNOWLEDGEMENT ->
                 new Acknowledgement(samples.createList(

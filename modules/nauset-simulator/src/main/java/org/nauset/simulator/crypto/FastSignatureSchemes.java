@@ -135,7 +135,9 @@ public class FastSignatureSchemes implements SignatureSchemes {
         long sumDenominator = 1;
         for (int i = 0; i < shares.length; i++) {
             long numerator = decodeElement(shares[i]);
-            if (!Arrays.equals(Arrays.copyOf(shares[i], BlsKeys.SIGNATURE_SIZE_BYTES), encodeElement(numerator, BlsKeys.SIGNATURE_SIZE_BYTES))) {
+            if (!Arrays.equals(
+                    Arrays.copyOf(shares[i], BlsKeys.SIGNATURE_SIZE_BYTES),
+                    encodeElement(numerator, BlsKeys.SIGNATURE_SIZE_BYTES))) {
                 return new byte[BlsKeys.SIGNATURE_SIZE_BYTES];
             }
             long denominator = 1;

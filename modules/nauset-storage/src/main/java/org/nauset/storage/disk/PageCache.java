@@ -43,7 +43,8 @@ final class PageCache {
                 CLOSE.invoke(descriptor);
             }
         } catch (Throwable failure) {
-            throw new IllegalStateException("cannot apply the page cache operation=" + operation + " to path=" + path, failure);
+            throw new IllegalStateException(
+                    "cannot apply the page cache operation=" + operation + " to path=" + path, failure);
         }
     }
 }

@@ -1,7 +1,7 @@
 package org.nauset.validator.runtime;
 
-import java.util.Map;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,7 +47,8 @@ final class ThreadPools {
         AtomicInteger nextIndex = new AtomicInteger();
         return task -> {
             // Netty caches buffers per thread only on threads of this class.
-            Thread thread = new FastThreadLocalThread(() -> runWithSlice(poolName, task), "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
+            Thread thread = new FastThreadLocalThread(
+                    () -> runWithSlice(poolName, task), "nauset-" + poolName + "-" + nextIndex.getAndIncrement());
             thread.setDaemon(true);
             thread.setPriority(getPriority(poolName));
             thread.setUncaughtExceptionHandler((ignored, failure) -> onFailure.accept(failure));

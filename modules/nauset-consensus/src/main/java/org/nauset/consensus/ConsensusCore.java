@@ -328,6 +328,7 @@ public final class ConsensusCore implements EpochCore {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
             admission.retryPendingUnits();
         }
+        deadlineMillis = Math.min(deadlineMillis, admission.retryDeferredUnits());
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
         deadlineMillis = Math.min(deadlineMillis, acknowledgements.runStep());
         if (canCreateUnit()) {

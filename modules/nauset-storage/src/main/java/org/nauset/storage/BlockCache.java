@@ -11,7 +11,10 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.block.EntryRun;
 
-/** The recently appended or read blocks, bounded by the heap that they retain. Thread-safe. */
+/**
+ * The recently appended blocks and the recently read ones, each bounded by the heap that they retain. A large block is served in many
+ * parts, so neither appends nor its own size may evict it between two of them. Thread-safe.
+ */
 final class BlockCache {
     /** An Entry with its Bytes, Digest and Attributes, and its list slot. */
     private static final int HEAP_BYTES_PER_ENTRY = 190;
@@ -26,16 +29,14 @@ final class BlockCache {
     /** Enough for live readers. Each further block lengthens every collection pause (journal/receipt-delivery.md). */
     private static final int APPENDED_BLOCK_COUNT = 8;
 
+    private final Cache<Long, Optional<CertifiedBlock>> appendedBlocks;
+
     /** An empty value passes a failed load to the threads that waited for it, and is then removed. */
-    private final Cache<Long, Optional<CertifiedBlock>> blocks;
+    private final Cache<Long, Optional<CertifiedBlock>> loadedBlocks;
 
     BlockCache(long maxBytes) {
-        blocks = CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumWeight(maxBytes)
-                .weigher((Long height, Optional<CertifiedBlock> block) ->
-                        block.map(BlockCache::computeRetainedBytes).orElse(1))
-                .build();
+        appendedBlocks = createCache(maxBytes);
+        loadedBlocks = createCache(maxBytes);
     }
 
     /** The heap that the block needs besides its payloads. */
@@ -52,27 +53,47 @@ final class BlockCache {
     }
 
     void addBlock(CertifiedBlock block) {
-        blocks.put(block.getHeight(), Optional.of(block));
-        blocks.invalidate(block.getHeight() - APPENDED_BLOCK_COUNT);
+        appendedBlocks.put(block.getHeight(), Optional.of(block));
+        appendedBlocks.invalidate(block.getHeight() - APPENDED_BLOCK_COUNT);
     }
 
     @Nullable
     CertifiedBlock findBlock(long height) {
-        return blocks.asMap().getOrDefault(height, Optional.empty()).orElse(null);
+        return findBlock(appendedBlocks, height)
+                .or(() -> findBlock(loadedBlocks, height))
+                .orElse(null);
     }
 
     /** Concurrent calls with one height run loader once. */
     @Nullable
     CertifiedBlock loadBlock(long height, Supplier<@Nullable CertifiedBlock> loader) {
+        Optional<CertifiedBlock> appended = findBlock(appendedBlocks, height);
+        if (appended.isPresent()) {
+            return appended.get();
+        }
         try {
-            Optional<CertifiedBlock> block = blocks.get(height, () -> Optional.ofNullable(loader.get()));
+            Optional<CertifiedBlock> block = loadedBlocks.get(height, () -> Optional.ofNullable(loader.get()));
             if (block.isEmpty()) {
-                blocks.invalidate(height);
+                loadedBlocks.invalidate(height);
             }
             return block.orElse(null);
         } catch (ExecutionException exception) {
             throw new IllegalStateException("loading height=" + height + " failed", exception);
         }
+    }
+
+    private static Cache<Long, Optional<CertifiedBlock>> createCache(long maxBytes) {
+        int maxWeight = Math.clamp(maxBytes, 1, Integer.MAX_VALUE);
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(maxBytes)
+                .weigher((Long height, Optional<CertifiedBlock> block) ->
+                        Math.min(block.map(BlockCache::computeRetainedBytes).orElse(1), maxWeight))
+                .build();
+    }
+
+    private static Optional<CertifiedBlock> findBlock(Cache<Long, Optional<CertifiedBlock>> cache, long height) {
+        return cache.asMap().getOrDefault(height, Optional.empty());
     }
 
     /** A payload keeps its whole array reachable. The entries of one array are adjacent. */

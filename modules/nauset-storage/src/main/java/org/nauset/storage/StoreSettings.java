@@ -11,7 +11,7 @@ import org.nauset.storage.disk.Disk;
  * The identity and limits of one store.
  *
  * @param segmentBytes the size at which the log moves to the next segment; it bounds the scan at start-up
- * @param blockCacheBytes the limit of the heap that cached blocks retain
+ * @param blockCacheBytes the limit of the heap that the newest blocks retain, and that of the recently read ones
  * @param retentionBytes the size above which the oldest blocks leave the data directory, or {@link #UNLIMITED_RETENTION}
  * @param archiveDisk receives every block from archiveFirstHeight on; if null, retention deletes the only copy
  * @param fileBlockCount the heights per block file. It is part of the format, so only tests change it.

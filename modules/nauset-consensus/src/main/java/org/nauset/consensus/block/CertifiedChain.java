@@ -42,6 +42,7 @@ public final class CertifiedChain {
     private UncertifiedBlocks uncertified = new UncertifiedBlocks() {};
     private Tip certifiedTip;
     private long certifiedMillis;
+    private long recentBlockBytes;
     private long durableSnapshotHeight;
     private ChangeState certifiedChange = ChangeState.INITIAL;
     private @Nullable EpochEnd end;
@@ -183,6 +184,11 @@ public final class CertifiedChain {
         return certifiedMillis;
     }
 
+    /** The encoded size of the recent blocks' entries. It rises at once and falls gradually. */
+    public long getRecentBlockBytes() {
+        return recentBlockBytes;
+    }
+
     ReplicatedState getState() {
         return state;
     }
@@ -255,6 +261,7 @@ public final class CertifiedChain {
 
     private void setCertifiedTip(BlockHeader header) {
         certifiedTip = new Tip(header);
+        recentBlockBytes = Math.max(header.computeEntryBytes(), recentBlockBytes - recentBlockBytes / 4);
         state.getLedger().setCertifiedEndPosition(header.getEndPosition());
         certifiedMillis = ports.clock().getMonotonicMillis();
         uncertified.handleCertifiedTip(certifiedTip);

@@ -16,7 +16,7 @@ public final class PendingUnit {
     /** The measured heap of a parsed envelope and of each of its payloads, rounded up. */
     private static final int ENVELOPE_OVERHEAD_BYTES = 416;
 
-    private static final int INSTRUCTION_OVERHEAD_BYTES = 120;
+    private static final int INSTRUCTION_OVERHEAD_BYTES = 40;
 
     final VerifiedUnit unit;
     final int sourcePeer;

@@ -14,13 +14,18 @@ import org.nauset.protocol.unit.UnitReference;
 
 /** The pending units, bounded in bytes per source peer so that one peer cannot evict another's. */
 public final class PendingUnits {
+    /** A snapshot arrives 17 to 26 rounds after the first round that its successor needs. */
+    private static final int LAGGING_UNIT_COUNT = 32;
+
     private final int faultBound;
+    private final long limitBytes;
     private final long maxBytesPerPeer;
+    private final long maxLaggingBytesPerPeer;
     private final SlotTable<PendingUnit> units;
     private final SlotTable<PendingUnit> waiters;
     private final List<NavigableMap<UnitReference, PendingUnit>> unitsByPeer;
     private final long[] bytesByPeer;
-    private int capacityFactor = 1;
+    private boolean isLagging;
     private long firstNeededRound;
     private long highestEvictedRound;
 
@@ -28,6 +33,9 @@ public final class PendingUnits {
         int validatorCount = committee.getValidatorCount();
         maxBytesPerPeer = Math.max(
                 totalBytes / validatorCount, 4L * committee.parameters().maxUnitBytes());
+        limitBytes = totalBytes;
+        maxLaggingBytesPerPeer =
+                (long) LAGGING_UNIT_COUNT * committee.parameters().maxUnitBytes();
         faultBound = committee.getFaultBound();
         units = new SlotTable<>(validatorCount);
         waiters = new SlotTable<>(validatorCount);
@@ -58,7 +66,7 @@ public final class PendingUnits {
     }
 
     /** True if the pending units of round prove that an honest validator has reached it. */
-    boolean isRoundReached(long round) {
+    public boolean isRoundReached(long round) {
         return units.getCreatorCount(round) > faultBound;
     }
 
@@ -83,13 +91,17 @@ public final class PendingUnits {
         return units.listValues(0, Long.MAX_VALUE);
     }
 
+    long getLimitBytes() {
+        return limitBytes;
+    }
+
     public long getHighestEvictedRound() {
         return highestEvictedRound;
     }
 
-    /** Multiplies the limit by capacityFactor, and makes the units below firstNeededRound the first to be dropped. */
-    public void setEvictionPolicy(int capacityFactor, long firstNeededRound) {
-        this.capacityFactor = capacityFactor;
+    /** Raises the limit if isLagging, and makes the units below firstNeededRound the first to be dropped. */
+    public void setEvictionPolicy(boolean isLagging, long firstNeededRound) {
+        this.isLagging = isLagging;
         this.firstNeededRound = firstNeededRound;
     }
 
@@ -102,13 +114,22 @@ public final class PendingUnits {
         }
         units.addValue(reference.round(), reference.creator(), unit);
         bytesByPeer[unit.sourcePeer] += unit.getChargedBytes();
-        while (bytesByPeer[unit.sourcePeer] > capacityFactor * maxBytesPerPeer && peerUnits.size() > 1) {
+        while (isOverLimit(unit.sourcePeer) && peerUnits.size() > 1) {
             boolean isOldestNeeded = peerUnits.firstKey().round() >= firstNeededRound;
             PendingUnit evicted = (isOldestNeeded ? peerUnits.lastEntry() : peerUnits.firstEntry()).getValue();
             highestEvictedRound =
                     Math.max(highestEvictedRound, evicted.getReference().round());
             removeUnit(evicted);
         }
+    }
+
+    /** A limit in rounds takes memory only in proportion to the load. */
+    private boolean isOverLimit(int peer) {
+        if (!isLagging) {
+            return bytesByPeer[peer] > maxBytesPerPeer;
+        }
+        return bytesByPeer[peer] > 2 * maxBytesPerPeer
+                && (unitsByPeer.get(peer).size() > LAGGING_UNIT_COUNT || bytesByPeer[peer] > maxLaggingBytesPerPeer);
     }
 
     void removeUnit(PendingUnit unit) {

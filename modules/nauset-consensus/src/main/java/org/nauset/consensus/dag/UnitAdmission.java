@@ -22,8 +22,8 @@ public final class UnitAdmission {
      * that an honest validator has reached count as approached, so a flood of future units still expires.
      */
     private static final long PENDING_TIMEOUT_MILLIS = 10_000;
-    /** While the disk is this far behind, received units are dropped. It is over a second of the highest load. */
-    private static final long MAX_STORE_BACKLOG_BYTES = 128L << 20;
+
+    private static final long STORE_POLL_MILLIS = 20;
 
     /** Whether a unit may be admitted. A muted creator's unit needs a certified alert or a peer's quota. */
     public enum Permission {
@@ -61,6 +61,9 @@ public final class UnitAdmission {
 
     private long retriedQuorumRound;
 
+    /** True if a pending unit waits only for the store. */
+    private boolean isAwaitingStore;
+
     public UnitAdmission(
             Committee committee,
             UnitGraph graph,
@@ -82,9 +85,7 @@ public final class UnitAdmission {
      */
     public boolean receiveUnit(int peer, VerifiedUnit unit, List<Digest> strongParentDigests) {
         UnitReference reference = unit.getReference();
-        if (reference.round() > graph.getCeiling()
-                || ports.store().isFull()
-                || ports.store().getBacklogBytes() > MAX_STORE_BACKLOG_BYTES) {
+        if (reference.round() > graph.getCeiling() || ports.store().isFull()) {
             return false;
         }
         detectFork(unit.unit().signedHeader());
@@ -170,6 +171,20 @@ public final class UnitAdmission {
         processRetries();
     }
 
+    /** Admits the units that have waited for the store. Returns when to call it again. */
+    public long retryDeferredUnits() {
+        if (isAwaitingStore && !isStoreBehind()) {
+            isAwaitingStore = false;
+            retryPendingUnits();
+        }
+        return isAwaitingStore ? ports.clock().getMonotonicMillis() + STORE_POLL_MILLIS : Long.MAX_VALUE;
+    }
+
+    /** Units then stay pending. Dropping them would leave a gap behind every burst that a catch-up admits. */
+    private boolean isStoreBehind() {
+        return ports.store().getBacklogBytes() > pendingUnits.getLimitBytes();
+    }
+
     /** Returns false if a parent is missing. */
     private boolean tryReplayUnit(ValidatorStore.LoggedUnit logged) {
         PendingUnit pending = new PendingUnit(VerifiedUnit.parseTrustedUnit(logged.unit(), committee), 0, 0);
@@ -230,7 +245,9 @@ public final class UnitAdmission {
             return;
         }
         Slot blockingSlot = resolver.findBlockingSlot(pending, List.of());
-        if (blockingSlot != null || permission == Permission.UNDECIDED) {
+        boolean isDeferred = blockingSlot == null && isStoreBehind();
+        isAwaitingStore |= isDeferred;
+        if (blockingSlot != null || permission == Permission.UNDECIDED || isDeferred) {
             pendingUnits.setAwaitedSlot(pending, blockingSlot);
             pendingUnits.addUnit(pending);
             return;

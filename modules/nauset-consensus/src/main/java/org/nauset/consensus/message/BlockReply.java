@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nauset.protocol.block.Batch;
 import org.nauset.protocol.block.BatchUnit;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
@@ -89,10 +90,14 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
 
     /** An upper bound on the encoded size of a part without its control records. */
     public static long estimatePartBytes(Part part) {
+        BlockHeader header = part.checkpoint().header();
+        long entryBytes = part.entries().size() == header.entryCount()
+                ? header.computeEntryBytes()
+                : part.entries().stream().mapToLong(Entry::getEncodedBytes).sum();
         return PART_OVERHEAD_BYTES
                 + part.inboxLengths().getContentBytes()
                 + (long) MAX_BATCH_UNIT_BYTES * part.batch().size()
-                + part.entries().stream().mapToLong(Entry::getEncodedBytes).sum();
+                + entryBytes;
     }
 
     @Override

@@ -10,6 +10,7 @@ package org.nauset.consensus.port;
  *     journal/peer-transport.md.
  * @param unitCacheBytes the payloads of unordered units kept in memory; the others are read from the log
  * @param pendingUnitBytes the units that may wait for parents, shared equally by the peers. At 64 validators the default holds about 100 rounds of the standard load.
+ *     Units also wait while as many bytes are not yet durable.
  * @param uplinkBytesPerSecond what this validator can send to all peers together, or 0 to estimate it
  */
 public record CoreTuning(

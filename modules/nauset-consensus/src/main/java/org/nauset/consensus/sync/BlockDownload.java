@@ -40,6 +40,11 @@ final class BlockDownload extends Download {
         return height >= firstHeight && height < firstHeight + blockCount;
     }
 
+    /** The certified size of the block that is arriving in parts, or 0. */
+    long getPartialBlockBytes() {
+        return partialBlock == null ? 0 : partialBlock.checkpoint().header().computeEntryBytes();
+    }
+
     BlockRequest createRequest(long requestId) {
         return partialBlock == null
                 ? new BlockRequest(requestId, firstHeight, 0, blockCount)

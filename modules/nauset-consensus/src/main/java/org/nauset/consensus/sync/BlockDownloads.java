@@ -1,6 +1,7 @@
 package org.nauset.consensus.sync;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.nauset.consensus.block.ChainConflicts;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
@@ -26,12 +27,15 @@ final class BlockDownloads {
     private record VerifiedReply(boolean isValid, List<CertifiedBlock> blocks, long totalBytes) {}
 
     private final CoreContext context;
+    private final LongSupplier certifiedHeight;
     private final PeerPool sources;
     private final Listener listener;
     private long recentBlockBytes = PeerMessage.SYNC_REPLY_BYTES / 4;
 
-    BlockDownloads(CoreContext context, PeerPool sources, Listener listener) {
+    /** @param certifiedHeight a download up to it is abandoned between two parts, unless it is a backfill */
+    BlockDownloads(CoreContext context, LongSupplier certifiedHeight, PeerPool sources, Listener listener) {
         this.context = context;
+        this.certifiedHeight = certifiedHeight;
         this.sources = sources;
         this.listener = listener;
     }
@@ -92,7 +96,13 @@ final class BlockDownloads {
         if (!reply.isValid()) {
             finishDownload(download, Outcome.FAILED, List.of());
         } else if (reply.blocks().isEmpty()) {
-            sendRequest(download);
+            recentBlockBytes = Math.max(recentBlockBytes, download.getPartialBlockBytes());
+            if (!download.isBackfill && download.firstHeight <= certifiedHeight.getAsLong()) {
+                // It has been built here, or a snapshot has left it to backfill.
+                finishDownload(download, Outcome.SUPPLIED, List.of());
+            } else {
+                sendRequest(download);
+            }
         } else {
             // The estimate bounds memory and reply sizes, so it rises at once and falls gradually.
             recentBlockBytes = Math.max(reply.totalBytes() / reply.blocks().size(), recentBlockBytes / 2);

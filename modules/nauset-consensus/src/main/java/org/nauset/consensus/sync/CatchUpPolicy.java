@@ -3,6 +3,7 @@ package org.nauset.consensus.sync;
 import java.util.function.BooleanSupplier;
 import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.sync.PeerPool.Candidate;
 import org.slf4j.Logger;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * AWAITING_SNAPSHOT, DOWNLOADING  below the target and the cluster's height       DOWNLOADING
  * any                                                                             FOLLOWING
  * </pre>
+ *
+ * <p>While blocks exceed one reply and the next one is held or decided, only the first rule for STALLED applies, and it also waits
+ * as long as a download would take.
  *
  * <p>The rules that save copies by not fetching or not requesting hold only while the cluster certifies blocks without
  * this validator, or for a bounded time. Liars can renew that condition only by completing checkpoints.
@@ -229,7 +233,7 @@ final class CatchUpPolicy {
         if (!context.isVoting() && peerHeights.getClusterHeight() > 0) {
             return State.OBSERVING;
         }
-        if (getStallMillis() >= STALL_MILLIS || mustCloseLag()) {
+        if (getStallMillis() >= STALL_MILLIS + computeDownloadMillis() || mustCloseLag()) {
             return State.STALLED;
         }
         if (isFarBehind() || (state == State.REPLAYING && isLagging())) {
@@ -246,7 +250,22 @@ final class CatchUpPolicy {
      * deciding is too slow to close the lag before that happens.
      */
     private boolean mustCloseLag() {
-        return isLagging() && (!blockProgress.isRising(context.getNowMillis()) || isShortOfCpu.getAsBoolean());
+        return isLagging()
+                && (!blockProgress.isRising(context.getNowMillis()) || isShortOfCpu.getAsBoolean())
+                && computeDownloadMillis() == 0;
+    }
+
+    /**
+     * How long a source needs for a recent block, if that exceeds one reply and the next block can be built here; otherwise 0.
+     * Such a download costs more CPU time than deciding does, and would keep a busy validator behind.
+     */
+    private long computeDownloadMillis() {
+        long height = chain.getCertifiedHeight() + 1;
+        boolean isCostly = chain.getRecentBlockBytes() > PeerMessage.SYNC_REPLY_BYTES
+                && (height <= chain.getDecidedHeight() || heldUnits.findDecidableHeight(height, height) == height);
+        return isCostly
+                ? chain.getRecentBlockBytes() / SyncServer.computeBytesPerMillisecond(context.getValidatorCount())
+                : 0;
     }
 
     private boolean isDownloading() {

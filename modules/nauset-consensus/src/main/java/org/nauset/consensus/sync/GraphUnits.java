@@ -45,14 +45,12 @@ public final class GraphUnits implements HeldUnits {
         return lastHeight + 1;
     }
 
-    /**
-     * Under the highest load the pending units hold about 13 rounds, and a snapshot arrives about 17 rounds after the first
-     * one that it needs. So their limit doubles while the DAG is behind clusterHeight.
-     */
+    /** Pending rounds show a lag several rounds before clusterHeight does, and a busy creator's share holds only about four. */
     @Override
     public void retainUnits(long clusterHeight, long snapshotHeight) {
-        pendingUnits.setEvictionPolicy(
-                graph.getQuorumRound() < clusterHeight ? 2 : 1, snapshotHeight - ROUNDS_PER_DECISION);
+        boolean isLagging =
+                graph.getQuorumRound() < clusterHeight || pendingUnits.isRoundReached(graph.getQuorumRound() + 2);
+        pendingUnits.setEvictionPolicy(isLagging, snapshotHeight - ROUNDS_PER_DECISION);
     }
 
     @Override

@@ -41,7 +41,7 @@ public final class OtherEpochSync {
         peerHeights = new PeerHeights(context);
         reports = new HistoryReports(context);
         sources = new PeerPool(context, peerHeights);
-        blockDownloads = new BlockDownloads(context, sources, this::handleBlocks);
+        blockDownloads = new BlockDownloads(context, () -> 0, sources, this::handleBlocks);
         snapshotRotation = new SnapshotRotation(context);
         snapshotDownloads = new SnapshotDownloads(context, sources, chain);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);

@@ -117,7 +117,7 @@ public final class SyncServer {
         return (faultBound + 1L) * PeerMessage.SYNC_REPLY_BYTES / computeBytesPerMillisecond(validatorCount);
     }
 
-    private static long computeBytesPerMillisecond(int validatorCount) {
+    static long computeBytesPerMillisecond(int validatorCount) {
         return DOWNLOAD_BYTES_PER_MILLISECOND / Math.clamp(validatorCount - 1, 1, BlockSynchronizer.MAX_DOWNLOADS);
     }
 

@@ -62,7 +62,7 @@ public final class Synchronizer {
         this.reports = reports;
         sources = new PeerPool(context, peerHeights);
         policy = new CatchUpPolicy(context, chain, peerHeights, sources, heldUnits, isShortOfCpu);
-        blockDownloads = new BlockDownloads(context, sources, this::handleDownloadResult);
+        blockDownloads = new BlockDownloads(context, chain::getCertifiedHeight, sources, this::handleDownloadResult);
         snapshots = new SnapshotSynchronizer(context, chain, peerHeights, sources, policy);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
         blocks = new BlockSynchronizer(context, chain, sources, policy, blockDownloads, backfill);

@@ -123,6 +123,11 @@ public record BlockHeader(
         return firstPosition + entryCount;
     }
 
+    /** The encoded size of the block's entries. */
+    public long computeEntryBytes() {
+        return (long) entryCount * Entry.getOverheadBytes(format) + payloadBytes;
+    }
+
     public boolean hasSnapshot() {
         return snapshotBytes > 0;
     }

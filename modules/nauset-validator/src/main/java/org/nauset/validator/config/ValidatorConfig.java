@@ -122,6 +122,10 @@ public record ValidatorConfig(
 
     private static CoreTuning readTuning(ConfigFile config) {
         CoreTuning defaults = CoreTuning.DEFAULTS;
+        // At 400,000 instructions/s, the units that await their block hold up to 200 MB. An evicted one is read and
+        // hashed again.
+        long unitCacheBytes =
+                Math.max(defaults.unitCacheBytes(), Runtime.getRuntime().maxMemory() / 8);
         return new CoreTuning(
                 config.getBoolean("shares_verification", defaults.sharesVerification()),
                 config.getLong(
@@ -129,7 +133,7 @@ public record ValidatorConfig(
                         defaults.checkpointShareDelayMillis(),
                         0,
                         MAX_ROUND_INTERVAL_MILLIS),
-                config.getLong("unit_cache_bytes", defaults.unitCacheBytes(), 0, 1L << 40),
+                config.getLong("unit_cache_bytes", unitCacheBytes, 0, 1L << 40),
                 defaults.pendingUnitBytes(),
                 config.getLong("uplink_bytes_per_second", defaults.uplinkBytesPerSecond(), 0, 1L << 40));
     }

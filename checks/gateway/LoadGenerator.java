@@ -35,12 +35,12 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.JsonDocuments;
 
 /**
- * Sends 300-byte payments with random UUID keys to an HTTP gateway on a fixed schedule, and prints their latencies from that
+ * Sends payments with random UUID keys to an HTTP gateway on a fixed schedule, and prints their latencies from that
  * schedule. Arguments: PORT TOKEN_FILE RATE WARMUP_SECONDS MEASURED_SECONDS [GATEWAY_CONFIG]. With the last, a plain gateway
  * offers the same load at the same time, and gets a second line. PORT 0 omits the HTTP load.
  */
 public final class LoadGenerator {
-    private static final int PAYLOAD_BYTES = 300;
+    private static final int PAYLOAD_BYTES = Integer.getInteger("payload_bytes", 300);
     private static final Pattern RETRIED_BODY = Pattern.compile("\"(status|error)\":\"(pending|overloaded|unavailable)\"");
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
     /** The gateway's limit. A further payment waits, which counts as latency, instead of exhausting the file descriptors. */

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+REPOSITORY_ROOT = Path(os.environ.get("NAUSET_SOURCE_DIR") or Path(__file__).parents[2]).resolve()
 NAUSET = REPOSITORY_ROOT / "nauset"
 TIMEOUT_SECONDS = 180
 VALIDATOR_PORT_COUNT = 12
@@ -141,9 +141,9 @@ class Deployment(contextlib.ExitStack):
     def get_database_directory(self, port: int) -> Path:
         return self.directory / f"postgres-{port}"
 
-    def start_gateway(self, *options: str) -> Server:
+    def start_gateway(self, *options: str, gateway_index: int = 0) -> Server:
         port = self.allocate_port()
-        command: list[object] = [NAUSET, "gateway", "serve", "--config", self.cluster_directory / "gateways/0.toml"]
+        command: list[object] = [NAUSET, "gateway", "serve", "--config", self.cluster_directory / f"gateways/{gateway_index}.toml"]
         command += ["--state-dir", self.state_directory, "--listen", f"127.0.0.1:{port}", *options]
         return self.start_server(port, command, signal.SIGKILL)
 

@@ -37,9 +37,14 @@ public final class ReceiptJson {
     private ReceiptJson() {}
 
     public static String formatReceipt(Receipt receipt) {
+        return JsonDocuments.formatDocument(createDocument(receipt), false);
+    }
+
+    /** What {@link JsonDocuments} writes as the receipt's line, also inside another document. */
+    public static Object createDocument(Receipt receipt) {
         EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
-        ReceiptLine line = new ReceiptLine(
+        return new ReceiptLine(
                 leaf.position(),
                 leaf.kind(),
                 leaf.clientId().toBytes(),
@@ -52,7 +57,6 @@ public final class ReceiptJson {
                 header.timestampMillis(),
                 receipt.merklePath(),
                 receipt.checkpoint().encode());
-        return JsonDocuments.formatDocument(line, false);
     }
 
     /** @throws MalformedException with the reason, unless text is a valid receipt of the verifier's cluster */

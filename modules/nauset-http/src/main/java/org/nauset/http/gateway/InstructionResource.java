@@ -1,5 +1,6 @@
 package org.nauset.http.gateway;
 
+import java.util.concurrent.CompletionException;
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.net.URI;
 import java.time.DateTimeException;
@@ -30,11 +31,13 @@ import org.nauset.http.server.QueryParameters;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.IsoTimes;
 
-/** {@code /v1/instructions/{idempotency_key}}. Thread-safe; a request blocks its thread. */
+/** {@code /v1/instructions/{idempotency_key}}. Thread-safe. */
 final class InstructionResource implements HttpService.Resource {
     static final String PATH_PREFIX = "/v1/instructions/";
     static final List<String> METHODS = List.of("PUT", "GET", "DELETE");
 
+    private static final List<String> PUT_PARAMETERS = List.of("wait_seconds", "deadline", "recipients", "sealed");
+    private static final List<String> OTHER_PARAMETERS = List.of("wait_seconds");
     private static final int DEFAULT_WAIT_SECONDS = 5;
     private static final int JOURNAL_TIMEOUT_SECONDS = 10;
     /** A body above the current limit may be that of a known key, so a few of them are kept for the lookup. */
@@ -46,7 +49,10 @@ final class InstructionResource implements HttpService.Resource {
             long sequence,
             @Nullable String deadline,
             boolean isRecovered,
-            @JsonRawValue @Nullable String receipt) {}
+            @Nullable Object receipt) {}
+
+    /** @param outcome null while it is pending */
+    private record Answer(DurableSubmission submission, @Nullable Outcome outcome) {}
 
     private final DurableGateway gateway;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
@@ -56,38 +62,70 @@ final class InstructionResource implements HttpService.Resource {
     }
 
     @Override
-    public HttpReply answerRequest(Request request) throws HttpRefusalException, InterruptedException {
+    public CompletableFuture<HttpReply> answerRequest(Request request) {
         RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
-        try (body) {
-            return executeRequest(request, body);
-        } catch (ExecutionException exception) {
-            return createFailureReply(Objects.requireNonNull(exception.getCause()), body.isOversized());
-        } catch (TimeoutException exception) {
-            return HttpReply.createError(
-                    HttpStatus.SERVICE_UNAVAILABLE_503,
-                    "the journal has not answered within " + JOURNAL_TIMEOUT_SECONDS
-                            + " s; the request may still take effect");
-        }
+        return body.readPayload().thenCompose(payload -> executeRequest(request, payload, body)).handle((reply, failure) -> {
+            body.close();
+            return failure == null ? reply : createFailureReply(failure, body.isOversized());
+        });
     }
 
-    private HttpReply executeRequest(Request request, RequestBody body)
-            throws HttpRefusalException, ExecutionException, TimeoutException, InterruptedException {
-        Bytes payload = body.readPayload();
+    private CompletableFuture<HttpReply> executeRequest(Request request, Bytes payload, RequestBody body) {
         String method = request.getMethod();
         String key = decodeKey(request);
-        QueryParameters parameters = new QueryParameters(
-                request,
-                method.equals("PUT")
-                        ? List.of("wait_seconds", "deadline", "recipients", "sealed")
-                        : List.of("wait_seconds"));
+        QueryParameters parameters = new QueryParameters(request, method.equals("PUT") ? PUT_PARAMETERS : OTHER_PARAMETERS);
         int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
             case "PUT" -> submitInstruction(key, payload, parameters, body);
             case "DELETE" -> gateway.cancel(key);
             default -> gateway.find(key);
         };
-        DurableSubmission submission = reply.get(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-        Outcome outcome = waitForOutcome(submission, waitSeconds);
+        // The journal's thread completes both futures, and must not format or write responses.
+        return reply.copy().orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .thenCompose(submission -> waitForOutcome(submission, waitSeconds))
+                .handleAsync(
+                        (answer, failure) -> failure == null
+                                ? createReply(key, answer.submission(), answer.outcome())
+                                : createFailureReply(failure, body.isOversized()));
+    }
+
+    private CompletableFuture<DurableSubmission> submitInstruction(
+            String key, Bytes payload, QueryParameters parameters, RequestBody body) {
+        Instant deadline = parseDeadline(parameters.getValue("deadline"));
+        String recipientList = parameters.getValue("recipients");
+        String sealed = parameters.getValue("sealed");
+        if (sealed != null
+                && (recipientList == null || !List.of("true", "false").contains(sealed))) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400,
+                    "sealed=" + sealed + "; expected true or false, together with recipients");
+        }
+        if (recipientList == null) {
+            return gateway.submit(key, payload, deadline);
+        }
+        return gateway.resolveRecipients(recipientList).thenCompose(recipients -> {
+            Instruction instruction;
+            try {
+                instruction = new Instruction(payload, recipients, !"false".equals(sealed), deadline);
+            } catch (IllegalArgumentException exception) {
+                throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
+            }
+            body.lowerLimit(gateway.getMaxPayloadBytes(instruction));
+            return gateway.submitToNames(key, instruction, recipientList);
+        });
+    }
+
+    /** The timeout releases the outcome's future, and does not affect the instruction. */
+    private static CompletableFuture<Answer> waitForOutcome(DurableSubmission submission, int waitSeconds) {
+        CompletableFuture<Outcome> outcome = submission.outcome();
+        if (waitSeconds == 0) {
+            outcome.complete(null);
+        }
+        return outcome.completeOnTimeout(null, waitSeconds, TimeUnit.SECONDS)
+                .thenApply(result -> new Answer(submission, result));
+    }
+
+    private static HttpReply createReply(String key, DurableSubmission submission, @Nullable Outcome outcome) {
         return HttpReply.createJson(
                 outcome == null ? HttpStatus.ACCEPTED_202 : HttpStatus.OK_200,
                 new InstructionBody(
@@ -101,48 +139,11 @@ final class InstructionResource implements HttpService.Resource {
                                 ? null
                                 : submission.deadline().toString(),
                         submission.isRecovered(),
-                        outcome == null ? null : ReceiptJson.formatReceipt(outcome.receipt())));
-    }
-
-    private CompletableFuture<DurableSubmission> submitInstruction(
-            String key, Bytes payload, QueryParameters parameters, RequestBody body)
-            throws HttpRefusalException, ExecutionException, InterruptedException {
-        Instant deadline = parseDeadline(parameters.getValue("deadline"));
-        String recipientList = parameters.getValue("recipients");
-        String sealed = parameters.getValue("sealed");
-        if (sealed != null
-                && (recipientList == null || !List.of("true", "false").contains(sealed))) {
-            throw new HttpRefusalException(
-                    HttpStatus.BAD_REQUEST_400,
-                    "sealed=" + sealed + "; expected true or false, together with recipients");
-        }
-        if (recipientList == null) {
-            return gateway.submit(key, payload, deadline);
-        }
-        Instruction instruction;
-        try {
-            instruction = new Instruction(
-                    payload, gateway.resolveRecipients(recipientList).get(), !"false".equals(sealed), deadline);
-        } catch (IllegalArgumentException exception) {
-            throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
-        }
-        body.lowerLimit(payload, gateway.getMaxPayloadBytes(instruction));
-        return gateway.submitToNames(key, instruction, recipientList);
-    }
-
-    private static @Nullable Outcome waitForOutcome(DurableSubmission submission, int waitSeconds)
-            throws ExecutionException, InterruptedException {
-        try {
-            return submission.outcome().get(waitSeconds, TimeUnit.SECONDS);
-        } catch (TimeoutException exception) {
-            // This releases the future, and does not affect the instruction.
-            submission.outcome().completeExceptionally(exception);
-            return null;
-        }
+                        outcome == null ? null : ReceiptJson.createDocument(outcome.receipt())));
     }
 
     /** The decoded path of the server omits what follows a semicolon, which would merge distinct keys. */
-    private static String decodeKey(Request request) throws HttpRefusalException {
+    private static String decodeKey(Request request) {
         try {
             return URI.create(request.getHttpURI().getPath()).getPath().substring(PATH_PREFIX.length());
         } catch (IllegalArgumentException exception) {
@@ -151,7 +152,7 @@ final class InstructionResource implements HttpService.Resource {
         }
     }
 
-    private static @Nullable Instant parseDeadline(@Nullable String text) throws HttpRefusalException {
+    private static @Nullable Instant parseDeadline(@Nullable String text) {
         try {
             return text == null ? null : IsoTimes.parseTime(text);
         } catch (DateTimeException exception) {
@@ -162,6 +163,13 @@ final class InstructionResource implements HttpService.Resource {
 
     private static HttpReply createFailureReply(Throwable failure, boolean isOversized) {
         return switch (failure) {
+            case CompletionException wrapper -> createFailureReply(Objects.requireNonNull(wrapper.getCause()), isOversized);
+            case HttpRefusalException refusal -> throw refusal;
+            case TimeoutException _ ->
+                HttpReply.createError(
+                        HttpStatus.SERVICE_UNAVAILABLE_503,
+                        "the journal has not answered within " + JOURNAL_TIMEOUT_SECONDS
+                                + " s; the request may still take effect");
             case KeyConflictException conflict ->
                 HttpReply.createError(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
             case AmbiguousKeyException ambiguity ->

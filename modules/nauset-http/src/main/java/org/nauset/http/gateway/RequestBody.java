@@ -1,5 +1,9 @@
 package org.nauset.http.gateway;
 
+import org.nauset.http.server.BodyReader;
+import org.eclipse.jetty.util.BufferUtil;
+import java.util.concurrent.CompletableFuture;
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Semaphore;
@@ -12,46 +16,46 @@ import org.nauset.http.server.HttpRefusalException;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Reads one request's payload in bounded memory. For one thread. */
+/** Reads one request's payload in bounded memory. For one thread at a time. */
 final class RequestBody implements AutoCloseable {
     private final Request request;
-    private final InputStream input;
     private final int maxPayloadBytes;
     private final Semaphore oversizedBodyPermits;
+    private final ByteWriter payload;
     private boolean hasPermit;
     private boolean isOversized;
 
     /** @param oversizedBodyPermits a body above maxPayloadBytes holds one until it is closed */
     RequestBody(Request request, int maxPayloadBytes, Semaphore oversizedBodyPermits) {
         this.request = request;
-        input = Request.asInputStream(request);
         this.maxPayloadBytes = maxPayloadBytes;
         this.oversizedBodyPermits = oversizedBodyPermits;
+        payload = new ByteWriter(Math.clamp(request.getLength(), 0, maxPayloadBytes));
     }
 
-    Bytes readPayload() throws HttpRefusalException {
+    /** Throws an HttpRefusalException, or fails with one. */
+    CompletableFuture<Bytes> readPayload() {
         checkCoding(HttpHeader.CONTENT_ENCODING, "identity");
         checkCoding(HttpHeader.TRANSFER_ENCODING, "chunked");
         if (request.getHeaders().contains(HttpHeader.CONTENT_RANGE)) {
             throw new HttpRefusalException(
                     HttpStatus.BAD_REQUEST_400, "the request has a Content-Range; expected the whole payload");
         }
-        try {
-            long maxLength = request.getLength() < 0 ? maxPayloadBytes : Math.min(maxPayloadBytes, request.getLength());
-            byte[] start = input.readNBytes((int) maxLength + 1);
-            return start.length <= maxPayloadBytes ? Bytes.wrap(start) : readOversizedPayload(start);
-        } catch (IOException exception) {
+        return BodyReader.readBody(request, this::addChunk).handle((done, failure) -> {
+            if (failure == null) {
+                return payload.toBytes();
+            } else if (failure instanceof HttpRefusalException refusal) {
+                throw refusal;
+            }
             // A timeout is no fault of the request, and is short while the server is near its connection limit.
             throw new HttpRefusalException(
-                    exception.getCause() instanceof TimeoutException
-                            ? HttpStatus.SERVICE_UNAVAILABLE_503
-                            : HttpStatus.BAD_REQUEST_400,
-                    "the body is incomplete: " + exception.getMessage());
-        }
+                    failure instanceof TimeoutException ? HttpStatus.SERVICE_UNAVAILABLE_503 : HttpStatus.BAD_REQUEST_400,
+                    "the body is incomplete: " + failure.getMessage());
+        });
     }
 
     /** For a limit that depends on the query. */
-    void lowerLimit(Bytes payload, int maxBytes) {
+    void lowerLimit(int maxBytes) {
         isOversized |= payload.getLength() > maxBytes;
     }
 
@@ -66,8 +70,13 @@ final class RequestBody implements AutoCloseable {
         }
     }
 
-    private Bytes readOversizedPayload(byte[] start) throws HttpRefusalException, IOException {
-        if (request.getLength() <= DurableGateway.PAYLOAD_BYTES_LIMIT) {
+    private void addChunk(ByteBuffer content) {
+        long sizeBytes = payload.getLength() + (long) content.remaining();
+        if (Math.max(sizeBytes, request.getLength()) > DurableGateway.PAYLOAD_BYTES_LIMIT) {
+            throw new HttpRefusalException(
+                    HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds max_payload_bytes=" + maxPayloadBytes);
+        }
+        if (sizeBytes > maxPayloadBytes && !hasPermit) {
             if (!oversizedBodyPermits.tryAcquire()) {
                 throw new HttpRefusalException(
                         HttpStatus.TOO_MANY_REQUESTS_429,
@@ -75,20 +84,12 @@ final class RequestBody implements AutoCloseable {
             }
             hasPermit = true;
             isOversized = true;
-            byte[] rest = input.readNBytes(DurableGateway.PAYLOAD_BYTES_LIMIT - start.length);
-            if (input.read() < 0) {
-                return new ByteWriter(start.length + rest.length)
-                        .writeFixedBytes(Bytes.wrap(start))
-                        .writeFixedBytes(Bytes.wrap(rest))
-                        .toBytes();
-            }
         }
-        throw new HttpRefusalException(
-                HttpStatus.PAYLOAD_TOO_LARGE_413, "the body exceeds max_payload_bytes=" + maxPayloadBytes);
+        payload.writeFixedBytes(Bytes.wrap(BufferUtil.toArray(content)));
     }
 
     /** The server decodes nothing but chunks, so any other coding would be ordered as it is. */
-    private void checkCoding(HttpHeader header, String expectedCoding) throws HttpRefusalException {
+    private void checkCoding(HttpHeader header, String expectedCoding) {
         for (String coding : request.getHeaders().getCSV(header, /* keepQuotes= */ true)) {
             if (!coding.equalsIgnoreCase(expectedCoding)) {
                 throw new HttpRefusalException(

@@ -1,5 +1,7 @@
 package org.nauset.http.reader;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +16,7 @@ import org.nauset.http.server.QueryParameters;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.encoding.ByteReader;
 
-/** {@code /v1/entries} or {@code /v1/inbox}. Thread-safe; a request blocks its thread. */
+/** {@code /v1/entries} or {@code /v1/inbox}. Thread-safe; each request waits on a virtual thread. */
 final class PageResource implements HttpService.Resource {
     /** The responses that are being written. A consumer that stops reading holds its share until the idle timeout. */
     static final int MAX_RESPONSE_BYTES = 128 << 20;
@@ -35,7 +37,19 @@ final class PageResource implements HttpService.Resource {
     }
 
     @Override
-    public HttpReply answerRequest(Request request) throws HttpRefusalException, InterruptedException {
+    public CompletableFuture<HttpReply> answerRequest(Request request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return waitForReply(request);
+                    } catch (InterruptedException exception) {
+                        throw new CompletionException(exception);
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private HttpReply waitForReply(Request request) throws InterruptedException {
         String cursorName = "from_" + kind.getCursorName();
         QueryParameters parameters = new QueryParameters(request, List.of(cursorName, "limit", "wait_seconds"));
         long cursor = parameters.parseInteger(cursorName, null, 0, ByteReader.MAX_COUNTER);

@@ -1,5 +1,6 @@
 package org.nauset.http.reader;
 
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -92,8 +93,8 @@ public final class ReaderService implements HttpService, AutoCloseable {
     public @Nullable Route findRoute(String path) {
         Resource resource = resourcesByPath.get(path);
         if (resource == null && path.equals(formatPath(StreamKind.INBOX))) {
-            resource = request -> HttpReply.createError(
-                    HttpStatus.NOT_FOUND_404, "the service was started without --keyring, so it serves no inbox");
+            resource = request -> CompletableFuture.completedFuture(HttpReply.createError(
+                    HttpStatus.NOT_FOUND_404, "the service was started without --keyring, so it serves no inbox"));
         }
         return resource == null ? null : new Route(METHODS, resource);
     }

@@ -1,7 +1,7 @@
 package org.nauset.http.server;
 
 /** Ends a request with an error response. */
-public final class HttpRefusalException extends Exception {
+public final class HttpRefusalException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     private final int statusCode;

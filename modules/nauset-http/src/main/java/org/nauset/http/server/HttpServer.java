@@ -1,5 +1,6 @@
 package org.nauset.http.server;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
 
-/** The HTTP/1.1 listener. Each request runs on a virtual thread. */
+/** The HTTP/1.1 listener. A non-blocking handler runs on the selector threads, so a waiting request holds no thread. */
 public final class HttpServer implements AutoCloseable {
     /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
     public static final int MAX_CONNECTION_COUNT = 16_384;
@@ -44,6 +45,7 @@ public final class HttpServer implements AutoCloseable {
     private final ServerConnector connector;
     private final @Nullable ServerCertificate certificate;
     private final String url;
+    private final AtomicInteger openRequestCount = new AtomicInteger();
     /** Above this count, a response closes its connection, so that idle ones cannot keep new callers waiting. */
     private final int maxPersistentCount;
 
@@ -65,6 +67,8 @@ public final class HttpServer implements AutoCloseable {
         threads.setReservedThreads(0);
         threads.setVirtualThreadsExecutor(Thread::startVirtualThread);
         server = new Server(threads);
+        // A server whose handler may change assumes that it blocks.
+        server.setDynamic(false);
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         // A load balancer's probe names no host of the certificate.
@@ -107,7 +111,6 @@ public final class HttpServer implements AutoCloseable {
             public boolean handle(Request request, Response response, Callback callback) throws Exception {
                 if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
                     response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
-                    request.setAttribute(CROWDED_ATTRIBUTE, true);
                 } else {
                     // The caller may reuse the connection, even if it was opened with CROWDED_IDLE_TIMEOUT.
                     request.getConnectionMetaData()
@@ -118,6 +121,10 @@ public final class HttpServer implements AutoCloseable {
                 if (certificate != null) {
                     request.setAttribute(REFUSAL_ATTRIBUTE, certificate.findRefusal(request));
                 }
+                if (openRequestCount.incrementAndGet() > maxPersistentCount) {
+                    request.setAttribute(CROWDED_ATTRIBUTE, true);
+                }
+                Request.addCompletionListener(request, failure -> openRequestCount.decrementAndGet());
                 // A request that waits for its outcome is not idle.
                 request.addIdleTimeoutListener(timeout -> false);
                 return super.handle(request, response, callback);

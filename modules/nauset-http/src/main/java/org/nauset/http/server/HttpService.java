@@ -1,5 +1,6 @@
 package org.nauset.http.server;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,8 @@ public interface HttpService {
     /** Answers the requests for one path. */
     @FunctionalInterface
     interface Resource {
-        /** The request has a valid token and method. It may block its thread. */
-        HttpReply answerRequest(Request request) throws HttpRefusalException, InterruptedException;
+        /** The request has a valid token and method. This must not block. An HttpRefusalException may be thrown, or fail the result. */
+        CompletableFuture<HttpReply> answerRequest(Request request);
     }
 
     record Route(List<String> methods, Resource resource) {}

@@ -14,7 +14,7 @@ public final class QueryParameters {
     private final Request request;
     private final Fields fields;
 
-    public QueryParameters(Request request, List<String> expectedNames) throws HttpRefusalException {
+    public QueryParameters(Request request, List<String> expectedNames) {
         this.request = request;
         fields = Request.extractQueryParameters(request);
         for (Fields.Field parameter : fields) {
@@ -32,8 +32,7 @@ public final class QueryParameters {
     }
 
     /** @param defaultValue null if the parameter is required */
-    public long parseInteger(String name, @Nullable Long defaultValue, long minValue, long maxValue)
-            throws HttpRefusalException {
+    public long parseInteger(String name, @Nullable Long defaultValue, long minValue, long maxValue) {
         String text = getValue(name);
         Long value = text == null ? defaultValue : Longs.tryParse(text);
         if (value == null || value < minValue || value > maxValue) {
@@ -45,8 +44,8 @@ public final class QueryParameters {
         return value;
     }
 
-    /** The parameter wait_seconds, or 0 while the server is near its connection limit. */
-    public int parseWaitSeconds(int defaultSeconds) throws HttpRefusalException {
+    /** The parameter wait_seconds, or 0 while open requests hold most of the connections. */
+    public int parseWaitSeconds(int defaultSeconds) {
         int waitSeconds = (int) parseInteger("wait_seconds", (long) defaultSeconds, 0, MAX_WAIT_SECONDS);
         return HttpServer.isCrowded(request) ? 0 : waitSeconds;
     }

@@ -1,5 +1,7 @@
 package org.nauset.http.server;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.io.Resources;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -23,7 +25,8 @@ import org.eclipse.jetty.util.Callback;
 import org.nauset.metrics.MetricRegistry;
 
 /** Routes and authenticates a service's requests, answers its monitoring paths, and writes the replies. */
-public final class ServiceHandler extends Handler.Abstract {
+public final class ServiceHandler extends Handler.Abstract.NonBlocking {
+    private static final List<String> MONITORING_METHODS = List.of("GET", "HEAD");
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     private static final double[] BUCKET_MILLIS = {
@@ -57,68 +60,66 @@ public final class ServiceHandler extends Handler.Abstract {
     }
 
     @Override
-    public boolean handle(Request request, Response response, Callback callback) throws InterruptedException {
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
+    public boolean handle(Request request, Response response, Callback callback) {
         long startNanos = System.nanoTime();
-        String path = request.getHttpURI().getPath();
-        HttpService.Route route = service.findRoute(path);
-        List<String> methods = route == null ? List.of("GET", "HEAD") : route.methods();
-        HttpReply reply;
-        if (route != null) {
-            reply = answerServiceRequest(route, request);
-            recordReply(reply.statusCode(), System.nanoTime() - startNanos);
-        } else {
-            reply = answerMonitoringRequest(path);
-            if (reply.statusCode() != HttpStatus.NOT_FOUND_404 && !methods.contains(request.getMethod())) {
-                reply = createMethodError(request, methods);
+        HttpService.Route route = service.findRoute(request.getHttpURI().getPath());
+        CompletableFuture<HttpReply> answer = route == null
+                ? CompletableFuture.supplyAsync(() -> answerMonitoringRequest(request), Thread::startVirtualThread)
+                : answerServiceRequest(route, request);
+        answer.whenComplete((result, failure) -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            HttpReply reply = cause instanceof HttpRefusalException refusal ? refusal.createReply() : result;
+            if (reply == null) {
+                callback.failed(cause);
+                return;
             }
-        }
-        if (reply.statusCode() == HttpStatus.METHOD_NOT_ALLOWED_405) {
-            response.getHeaders().put(HttpHeader.ALLOW, String.join(", ", methods));
-        }
-        completeRequest(reply, request, response, callback);
+            if (route != null) {
+                recordReply(reply.statusCode(), System.nanoTime() - startNanos);
+            }
+            if (reply.statusCode() == HttpStatus.METHOD_NOT_ALLOWED_405) {
+                response.getHeaders()
+                        .put(HttpHeader.ALLOW, String.join(", ", route == null ? MONITORING_METHODS : route.methods()));
+            }
+            completeRequest(reply, request, response, callback);
+        });
         return true;
     }
 
-    /**
-     * Blocks until the rest of the body is discarded. A client that sends all of it before it reads would otherwise get a reset in
-     * place of a refusal. Content.Source.consumeAll would use the request after a timeout has completed and recycled it.
-     */
+    /** Discards the rest of the body. A client that sends all of it before it reads would otherwise get a reset in place of a refusal. */
     static void completeRequest(HttpReply reply, Request request, Response response, Callback callback) {
-        try (Blocker.Callback written = Blocker.callback()) {
-            sendReply(reply, response, written);
-            written.block();
-            InputStream input = Request.asInputStream(request);
-            if (input.read() >= 0) {
-                input.transferTo(OutputStream.nullOutputStream());
-            }
-        } catch (IOException exception) {
-            callback.failed(exception);
-            return;
-        }
-        callback.succeeded();
+        Runnable discardBody = () -> callback.completeWith(BodyReader.readBody(request, content -> {}));
+        sendReply(reply, response, Callback.from(InvocationType.NON_BLOCKING, discardBody, callback::failed));
     }
 
-    private HttpReply answerServiceRequest(HttpService.Route route, Request request) throws InterruptedException {
+    private CompletableFuture<HttpReply> answerServiceRequest(HttpService.Route route, Request request) {
         String certificateRefusal = HttpServer.findCertificateRefusal(request);
         if (certificateRefusal != null) {
-            return HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal);
+            return CompletableFuture.completedFuture(HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal));
         }
         if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
-            return HttpReply.createError(
+            return CompletableFuture.completedFuture(HttpReply.createError(
                     HttpStatus.UNAUTHORIZED_401,
-                    "expected the header Authorization: Bearer, with the content of the token file in the state directory");
+                    "expected the header Authorization: Bearer, with the content of the token file in the state directory"));
         }
         if (!route.methods().contains(request.getMethod())) {
-            return createMethodError(request, route.methods());
+            return CompletableFuture.completedFuture(createMethodError(request, route.methods()));
         }
         try {
             return route.resource().answerRequest(request);
         } catch (HttpRefusalException refusal) {
-            return refusal.createReply();
+            return CompletableFuture.failedFuture(refusal);
         }
     }
 
-    private HttpReply answerMonitoringRequest(String path) {
+    private HttpReply answerMonitoringRequest(Request request) {
+        HttpReply reply = createMonitoringReply(request.getHttpURI().getPath());
+        return reply.statusCode() == HttpStatus.NOT_FOUND_404 || MONITORING_METHODS.contains(request.getMethod())
+                ? reply
+                : createMethodError(request, MONITORING_METHODS);
+    }
+
+    private HttpReply createMonitoringReply(String path) {
         HttpService.Health health = service.getHealth();
         return switch (path) {
             case "/livez" -> createProbeReply(health.isLive(), health.detail());

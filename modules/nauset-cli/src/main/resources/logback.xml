@@ -4,7 +4,7 @@
   <appender name="STDERR" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cntrl}', ' '}%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSX,UTC} %-5level [%thread] %logger{0}: %replace(%replace(%msg %kvp{NONE}){'\p{Cntrl}', ' '}){' $', ''}%n</pattern>
     </encoder>
   </appender>
   <logger name="org.nauset" level="${NAUSET_LOG_LEVEL:-${nauset.log.default:-INFO}}"/>

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.cli.logging.LogFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -65,7 +66,7 @@ public final class CommandRunner {
     }
 
     public static void printError(String commandName, String message) {
-        System.err.println(commandName + ": " + message.replaceAll("\\p{Cntrl}+", " "));
+        LogFormat.printError(commandName + ": " + message.replaceAll("\\p{Cntrl}+", " "));
     }
 
     /** The parser quotes each argument that it does not expect, such as the URL after a misspelled option. */

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import org.nauset.cli.logging.LogFormat;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -61,6 +62,11 @@ public final class NausetCommand {
     private NausetCommand() {}
 
     public static void main(String[] arguments) {
+        String logFormat = System.getenv(LogFormat.VARIABLE);
+        if (!LogFormat.trySelectFormat(logFormat)) {
+            CommandRunner.printError("nauset", LogFormat.VARIABLE + "=" + logFormat + "; expected text or json");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         if (arguments.length == 0
                 || !List.of("validator", "observer", "gateway", "reader").contains(arguments[0])) {
             // logback.xml reads this property. Only a service reports its normal operation.

@@ -1,5 +1,6 @@
 package org.nauset.cli;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,6 +27,8 @@ final class HttpGatewayProcess implements AutoCloseable {
     /** The one that requests carry. */
     String token = "";
 
+    String traceparent = "";
+
     HttpGatewayProcess(Path directory, Path configFile, String listenAddress) {
         this.directory = directory;
         this.configFile = configFile;
@@ -34,8 +37,12 @@ final class HttpGatewayProcess implements AutoCloseable {
 
     /** Returns once the gateway is ready. */
     void startProcess() throws IOException {
+        startProcess(builder -> {});
+    }
+
+    void startProcess(Consumer<ProcessBuilder> customizer) throws IOException {
         Path stateDirectory = directory.resolve("state");
-        process = CommandResult.createProcessBuilder(
+        ProcessBuilder builder = CommandResult.createProcessBuilder(
                         directory.resolve("gateway"),
                         "gateway",
                         "serve",
@@ -44,8 +51,9 @@ final class HttpGatewayProcess implements AutoCloseable {
                         "--state-dir",
                         stateDirectory,
                         "--listen",
-                        listenAddress)
-                .start();
+                        listenAddress);
+        customizer.accept(builder);
+        process = builder.start();
         HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz"))
                 .build();
         for (int attemptIndex = 0;
@@ -75,6 +83,7 @@ final class HttpGatewayProcess implements AutoCloseable {
         HttpResponse<String> response = httpClient.send(
                 HttpRequest.newBuilder(uri)
                         .header("Authorization", "Bearer " + token)
+                        .header("traceparent", traceparent)
                         .method(method, HttpRequest.BodyPublishers.ofString(body))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());

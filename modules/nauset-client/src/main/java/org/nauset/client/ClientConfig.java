@@ -70,7 +70,7 @@ public record ClientConfig(
                 readRole(file),
                 file.getAddressTable("validator_addresses", Member.MAX_MEMBER_COUNT),
                 file.getIntList("preferred_validators", 0, Member.MAX_MEMBER_COUNT - 1),
-                file.getInt("max_envelope_instructions", 1, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),
+                file.getInt("max_envelope_instructions", ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),
                 file.getInt("max_in_flight_instructions", MAX_IN_FLIGHT_INSTRUCTIONS, 1, MAX_IN_FLIGHT_INSTRUCTIONS),
                 file.hasKey("epoch_file")
                         ? file.getPath("epoch_file")

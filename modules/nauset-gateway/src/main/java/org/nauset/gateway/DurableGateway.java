@@ -1,5 +1,7 @@
 package org.nauset.gateway;
 
+import org.nauset.client.gateway.Outcome;
+import org.nauset.client.Delivery;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,6 +185,11 @@ public final class DurableGateway implements AutoCloseable {
     /** Like {@link #find}, and races a cancellation against a pending instruction. The outcome tells which won. */
     public CompletableFuture<DurableSubmission> cancel(String idempotencyKey) {
         return addRequest(Request.Kind.CANCEL, idempotencyKey, Bytes.EMPTY, null);
+    }
+
+    /** For diagnosis. Null unless this instance has sent the instruction, and its outcome is among the latest 65,536. */
+    public @Nullable Delivery findDelivery(Outcome outcome) {
+        return context.cluster().findDelivery(outcome.receipt().leaf().ordinal());
     }
 
     public DurableStatus getStatus() {

@@ -61,6 +61,11 @@ public final class GatewayCommand {
                 paramLabel = "H",
                 description = "How long a key is remembered after its outcome. Default: 168.")
         int keyRetentionHours = (int) JournalSettings.DEFAULT_KEY_RETENTION.toHours();
+
+        @Option(
+                names = "--log-outcomes",
+                description = "Logs each outcome and refusal, with the trace ID of the traceparent header and the stages' durations.")
+        boolean logsOutcomes;
     }
 
     @Command(
@@ -79,7 +84,7 @@ public final class GatewayCommand {
             try (DurableGateway gateway =
                     DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
                 opened.complete(gateway);
-                server.startServing(new ServiceHandler(new GatewayService(gateway), token));
+                server.startServing(new ServiceHandler(new GatewayService(gateway, options.logsOutcomes), token));
                 System.err.println("Listening on " + server.getUrl());
                 server.waitForTermination(gateway.waitForTermination(), token);
             } finally {

@@ -1,5 +1,6 @@
 package org.nauset.cli.inbox;
 
+import org.nauset.cli.ValidatorSelection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,19 +82,30 @@ public final class InboxCommand {
                     Path keyringDirectory,
             @Option(names = "--from", required = true, paramLabel = "N", description = "The first ordinal.")
                     long fromOrdinal,
+            @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.")
+                    @Nullable Integer validatorIndex,
             @Mixin LinePrinter printer) {
         printer.checkOptions();
         UsageException.checkOptionRange("from", fromOrdinal, 0, ByteReader.MAX_COUNTER);
         ClientConfig config = ClientConfig.read(configOption.getFile());
         Keyring keyring = Keyring.open(keyringDirectory);
         try (ClientContext context = ClientContext.open(config);
-                LineStream stream = new InboxLineStream(InboxReader.open(
+                LineStream stream = new InboxLineStream(openReader(
                         context,
                         config.readCredentials(context.getGenesis(), CallerRole.READER),
                         keyring,
-                        fromOrdinal))) {
+                        fromOrdinal, validatorIndex))) {
             printer.printStream(stream);
         }
+    }
+
+    private static InboxReader openReader(
+            ClientContext context, Credentials credentials, Keyring keyring, long fromOrdinal, @Nullable Integer validatorIndex) {
+        if (validatorIndex == null) {
+            return InboxReader.open(context, credentials, keyring, fromOrdinal);
+        }
+        ValidatorSelection.selectValidators(context, credentials, List.of(validatorIndex));
+        return InboxReader.openPinned(context, credentials, keyring, fromOrdinal, validatorIndex);
     }
 
     @Command(

@@ -28,7 +28,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     /** A busy gateway sends at most one request in this time, which is small against a round of 50 ms. */
     private static final long MIN_FLUSH_INTERVAL_MILLIS = 4;
 
-    private static final long BATCHING_FLUSH_INTERVAL_MILLIS = 10;
 
     /** A flush also starts the timeouts of admission, so an unavailable key must not delay it for ever. */
     private static final long MAX_SIGNER_WAIT_MILLIS = 250;
@@ -38,7 +37,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     final Router router;
     final EnvelopeBatcher batcher;
 
-    private final long minFlushIntervalMillis;
     private final boolean isBatching;
     private final ErrorTally errors;
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -51,8 +49,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     AbstractGatewayDriver(GatewayPorts ports, GatewaySettings settings, long streamOrdinal) {
         this.ports = ports;
         gatewayId = ports.getIdentity().computeId();
-        minFlushIntervalMillis =
-                settings.maxEnvelopeInstructions() > 1 ? BATCHING_FLUSH_INTERVAL_MILLIS : MIN_FLUSH_INTERVAL_MILLIS;
         isBatching = settings.maxEnvelopeInstructions() > 1;
         nextFlushMillis = ports.getMillis();
         batcher = new EnvelopeBatcher(gatewayId, settings, ports.getCommittee());
@@ -179,7 +175,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
                 return;
             }
             nextFlushMillis =
-                    nowMillis + Math.max(minFlushIntervalMillis, router.computeFlushIntervalMillis(nowMillis));
+                    nowMillis + Math.max(MIN_FLUSH_INTERVAL_MILLIS, router.computeFlushIntervalMillis(nowMillis));
             runGuarded(this::flushRequests);
         });
     }

@@ -7,15 +7,13 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  * @param isOrdered if true, positions follow sequence numbers; the gateway then uses one validator at a time.
  *     It is off because that validator's capacity then limits the gateway. Turn it on if an instruction depends on an
  *     earlier one. See journal/design-review.md.
- * @param maxEnvelopeInstructions above 1, instructions submitted within 10 ms share an envelope and its signature,
- *     which saves the gateway and its validator one signature operation per instruction. It is 1 because batching adds
- *     up to 10 ms, and validators merge consecutive envelopes anyway. Raise it if signing limits a gateway's rate. See
- *     journal/design-review.md.
+ * @param maxEnvelopeInstructions how many instructions may share an envelope and its signature. Only those that are sent
+ *     together do, so it adds no wait. See journal/interfaces.md.
  * @param maxInFlightInstructions the upper bound of the adaptive in-flight limit
  */
 public record GatewaySettings(boolean isOrdered, int maxEnvelopeInstructions, int maxInFlightInstructions) {
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(false, 1, ClientConfig.MAX_IN_FLIGHT_INSTRUCTIONS);
+            new GatewaySettings(false, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS, ClientConfig.MAX_IN_FLIGHT_INSTRUCTIONS);
 
     public GatewaySettings {
         checkCount("maxEnvelopeInstructions", maxEnvelopeInstructions, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);

@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.Delivery;
 import java.util.List;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -24,6 +25,9 @@ public final class SessionChannel implements AutoCloseable {
          * of a key that was never enrolled, which has ordinal 0. Nothing follows a revocation.
          */
         void handleReceipt(Receipt receipt);
+
+        /** For diagnosis. It precedes the receipt with that ordinal, if this channel has sent its number. */
+        default void handleDelivery(long ordinal, Delivery delivery) {}
 
         /**
          * A quorum has deleted the next receipt, and no other validator delivers it. The stream continues at the first retained

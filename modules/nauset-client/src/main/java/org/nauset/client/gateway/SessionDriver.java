@@ -1,5 +1,6 @@
 package org.nauset.client.gateway;
 
+import org.nauset.client.Delivery;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -135,7 +136,12 @@ final class SessionDriver extends AbstractGatewayDriver {
         } else if (leaf.kind().usesGatewaySequence()) {
             closedSequences.add(Range.closedOpen(leaf.sequence(), leaf.sequence() + 1));
             PendingInstruction instruction = instructions.remove(leaf.sequence());
-            releaseEnvelope(instruction == null ? null : instruction.envelope, receipt);
+            PendingEnvelope pending = instruction == null ? null : instruction.envelope;
+            Delivery delivery = pending == null ? null : router.findDelivery(pending.envelope);
+            if (delivery != null) {
+                listener.handleDelivery(leaf.ordinal(), delivery);
+            }
+            releaseEnvelope(pending, receipt);
             inFlightCount = instructions.size();
         } else if (leaf.kind() == EntryKind.REVOCATION) {
             handleRevocation();

@@ -14,9 +14,10 @@ public final class GatewayService implements HttpService {
     private final DurableGateway gateway;
     private final Route instructionRoute;
 
-    public GatewayService(DurableGateway gateway) {
+    /** @param logsOutcomes whether each outcome and refusal gets a log line */
+    public GatewayService(DurableGateway gateway, boolean logsOutcomes) {
         this.gateway = gateway;
-        instructionRoute = new Route(InstructionResource.METHODS, new InstructionResource(gateway));
+        instructionRoute = new Route(InstructionResource.METHODS, new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null));
     }
 
     @Override

@@ -55,24 +55,37 @@ final class InstructionResource implements HttpService.Resource {
     private record Answer(DurableSubmission submission, @Nullable Outcome outcome) {}
 
     private final DurableGateway gateway;
+    private final @Nullable OutcomeLog log;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
 
-    InstructionResource(DurableGateway gateway) {
+    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log) {
         this.gateway = gateway;
+        this.log = log;
     }
 
     @Override
     public CompletableFuture<HttpReply> answerRequest(Request request) {
+        String key = decodeKey(request);
         RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
-        return body.readPayload().thenCompose(payload -> executeRequest(request, payload, body)).handle((reply, failure) -> {
-            body.close();
-            return failure == null ? reply : createFailureReply(failure, body.isOversized());
-        });
+        // The journal's thread completes the answer, and must not format or write responses.
+        return body.readPayload()
+                .thenCompose(payload -> executeRequest(request, key, payload, body))
+                .handleAsync((answer, failure) -> {
+                    body.close();
+                    if (failure == null) {
+                        return createReply(key, answer.submission(), answer.outcome());
+                    }
+                    HttpRefusalException refusal = createRefusal(failure, body.isOversized());
+                    if (log != null) {
+                        log.logRefusal(OutcomeLog.Trace.create(request, key), refusal);
+                    }
+                    return refusal.createReply();
+                });
     }
 
-    private CompletableFuture<HttpReply> executeRequest(Request request, Bytes payload, RequestBody body) {
+    private CompletableFuture<Answer> executeRequest(Request request, String key, Bytes payload, RequestBody body) {
+        OutcomeLog.Trace trace = log == null ? null : OutcomeLog.Trace.create(request, key);
         String method = request.getMethod();
-        String key = decodeKey(request);
         QueryParameters parameters = new QueryParameters(request, method.equals("PUT") ? PUT_PARAMETERS : OTHER_PARAMETERS);
         int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
@@ -80,13 +93,10 @@ final class InstructionResource implements HttpService.Resource {
             case "DELETE" -> gateway.cancel(key);
             default -> gateway.find(key);
         };
-        // The journal's thread completes both futures, and must not format or write responses.
-        return reply.copy().orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .thenCompose(submission -> waitForOutcome(submission, waitSeconds))
-                .handleAsync(
-                        (answer, failure) -> failure == null
-                                ? createReply(key, answer.submission(), answer.outcome())
-                                : createFailureReply(failure, body.isOversized()));
+        return reply.copy().orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS).thenCompose(submission -> waitForOutcome(
+                submission,
+                log == null || trace == null ? submission.outcome() : log.watchOutcome(trace, submission),
+                waitSeconds));
     }
 
     private CompletableFuture<DurableSubmission> submitInstruction(
@@ -116,8 +126,7 @@ final class InstructionResource implements HttpService.Resource {
     }
 
     /** The timeout releases the outcome's future, and does not affect the instruction. */
-    private static CompletableFuture<Answer> waitForOutcome(DurableSubmission submission, int waitSeconds) {
-        CompletableFuture<Outcome> outcome = submission.outcome();
+    private static CompletableFuture<Answer> waitForOutcome(DurableSubmission submission, CompletableFuture<Outcome> outcome, int waitSeconds) {
         if (waitSeconds == 0) {
             outcome.complete(null);
         }
@@ -161,21 +170,21 @@ final class InstructionResource implements HttpService.Resource {
         }
     }
 
-    private static HttpReply createFailureReply(Throwable failure, boolean isOversized) {
+    private static HttpRefusalException createRefusal(Throwable failure, boolean isOversized) {
         return switch (failure) {
-            case CompletionException wrapper -> createFailureReply(Objects.requireNonNull(wrapper.getCause()), isOversized);
-            case HttpRefusalException refusal -> throw refusal;
+            case CompletionException wrapper -> createRefusal(Objects.requireNonNull(wrapper.getCause()), isOversized);
+            case HttpRefusalException refusal -> refusal;
             case TimeoutException _ ->
-                HttpReply.createError(
+                new HttpRefusalException(
                         HttpStatus.SERVICE_UNAVAILABLE_503,
                         "the journal has not answered within " + JOURNAL_TIMEOUT_SECONDS
                                 + " s; the request may still take effect");
             case KeyConflictException conflict ->
-                HttpReply.createError(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
+                new HttpRefusalException(HttpStatus.CONFLICT_409, String.valueOf(conflict.getMessage()));
             case AmbiguousKeyException ambiguity ->
-                HttpReply.createError(HttpStatus.UNPROCESSABLE_ENTITY_422, String.valueOf(ambiguity.getMessage()));
+                new HttpRefusalException(HttpStatus.UNPROCESSABLE_ENTITY_422, String.valueOf(ambiguity.getMessage()));
             case ClientException error ->
-                HttpReply.createError(
+                new HttpRefusalException(
                         switch (error.getCode()) {
                             case MALFORMED ->
                                 isOversized ? HttpStatus.PAYLOAD_TOO_LARGE_413 : HttpStatus.BAD_REQUEST_400;

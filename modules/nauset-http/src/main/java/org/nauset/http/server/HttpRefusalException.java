@@ -11,7 +11,11 @@ public final class HttpRefusalException extends RuntimeException {
         this.statusCode = statusCode;
     }
 
-    HttpReply createReply() {
+    public int getStatusCode() {
+        return statusCode;
+    }
+
+    public HttpReply createReply() {
         return HttpReply.createError(statusCode, String.valueOf(getMessage()));
     }
 }

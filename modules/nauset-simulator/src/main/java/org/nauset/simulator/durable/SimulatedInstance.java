@@ -150,7 +150,7 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
-                listener -> SessionChannel.open(network, settings, fromOrdinal, listener), wakeUpHandler);
+                listener -> SessionChannel.open(network, settings, fromOrdinal, listener), wakeUpHandler, (ordinal, delivery) -> {});
     }
 
     @Override

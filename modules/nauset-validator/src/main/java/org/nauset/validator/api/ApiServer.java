@@ -204,6 +204,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         }
         feed.close();
         executors.close();
+        counters.getReadLog().close();
     }
 
     private static SslContext createSslContext(X509ExtendedKeyManager keyManager) {

@@ -32,6 +32,11 @@ record CallSession(Caller caller, Account account, ClientConnection connection, 
         counters.recordRefusal(account.memberIndex(), error);
     }
 
+    /** See {@link ReadLog}. */
+    void recordRead(String cursorName, long first, long end) {
+        counters.getReadLog().recordRead(new ReadLog.Reader(account.memberIndex(), getClientId(), cursorName), first, end);
+    }
+
     ApiError createRevokedError() {
         return ApiErrors.createError(ErrorCode.REVOKED, "clientId=" + getClientId() + " is revoked");
     }

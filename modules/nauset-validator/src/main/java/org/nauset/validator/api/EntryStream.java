@@ -37,12 +37,14 @@ final class EntryStream extends ReaderStream<EntryChunk> {
         }
         long firstPosition = block.getHeader().firstPosition();
         int index = hasSentChunk ? (int) (nextPosition - firstPosition) : 0;
+        int firstIndex = index;
         do {
             int endIndex = ApiMessages.findChunkEnd(block, index);
             responses.sendMessage(ApiMessages.encodeChunk(block, index, endIndex));
             index = endIndex;
         } while (index < block.entries().size() && responses.isReady());
         nextPosition = firstPosition + index;
+        responses.getSession().recordRead("position", firstPosition + firstIndex, nextPosition);
         hasSentChunk = true;
         return true;
     }

@@ -39,6 +39,7 @@ final class InboxStream extends ReaderStream<InboxChunk> {
             return false;
         }
         int index = hasSentChunk ? (int) (nextOrdinal - slice.getFirstOrdinal()) : 0;
+        int firstIndex = index;
         do {
             InboxChunk chunk = InboxMessages.encodeChunk(slice, index);
             responses.sendMessage(chunk);
@@ -48,6 +49,7 @@ final class InboxStream extends ReaderStream<InboxChunk> {
         nextPosition = index < slice.entries().size()
                 ? slice.entries().get(index).position()
                 : slice.getHeader().getEndPosition();
+        responses.getSession().recordRead("ordinal", slice.getFirstOrdinal() + firstIndex, nextOrdinal);
         hasSentChunk = true;
         return true;
     }

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import org.nauset.consensus.message.BlockReply;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
 import java.util.Objects;
@@ -151,10 +152,17 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private void readOldBlocks() {
         BlockRequest request = archiveRequest.getAndSet(null);
         if (request != null) {
-            archiveReply.set(chargeReply(
-                    SyncServer.readBlocks(context.archive(), request).encoded()));
+            archiveReply.set(chargeReply(readBlocks(request)));
             sendStep.requestStep();
         }
+    }
+
+    private Bytes readBlocks(BlockRequest request) {
+        SyncServer.Reply reply = SyncServer.readBlocks(context.archive(), request);
+        if (reply.message() instanceof BlockReply blocks && !blocks.parts().isEmpty()) {
+            responses.getSession().recordRead("height", request.firstHeight(), request.firstHeight() + blocks.parts().size());
+        }
+        return reply.encoded();
     }
 
     private void sendNextChunk() throws RefusalException {
@@ -196,7 +204,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
         }
         Bytes reply = switch (liveRequest.getAndSet(null)) {
             case BlockRequest request ->
-                SyncServer.readBlocks(context.archive(), request).encoded();
+                readBlocks(request);
             case SnapshotRequest request ->
                 snapshotLeases.serveChunk(callIndex, request, getNowMillis()).encode();
             case null, default -> Objects.requireNonNullElse(archiveReply.getAndSet(null), Bytes.EMPTY);

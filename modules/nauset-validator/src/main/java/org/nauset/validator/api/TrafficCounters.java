@@ -15,6 +15,12 @@ public final class TrafficCounters {
     private final LongAdder mergedEnvelopeCount = new LongAdder();
     private final OutdatedClients outdatedClients = new OutdatedClients(Ticker.systemTicker());
 
+    private final ReadLog readLog = new ReadLog();
+
+    ReadLog getReadLog() {
+        return readLog;
+    }
+
     public OutdatedClients getOutdatedClients() {
         return outdatedClients;
     }

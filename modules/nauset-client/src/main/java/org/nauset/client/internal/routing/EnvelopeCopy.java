@@ -31,5 +31,6 @@ final class EnvelopeCopy {
         }
         sentMillis = nowMillis;
         isTransmitted = true;
+        envelope.recordTransmission(link.validatorIndex, nowMillis);
     }
 }

@@ -44,11 +44,17 @@ final class OpenEnvelopes {
         }
     }
 
+    @Nullable
+    RoutedEnvelope findEnvelope(Envelope envelope) {
+        RoutedEnvelope routed = envelopes.get(RoutedEnvelope.computeKey(envelope));
+        return routed != null && routed.envelope.equals(envelope) ? routed : null;
+    }
+
     /** Returns null if the envelope is not open. The caller releases the copies. */
     @Nullable
     RoutedEnvelope removeEnvelope(Envelope envelope) {
-        RoutedEnvelope routed = envelopes.get(RoutedEnvelope.computeKey(envelope));
-        if (routed == null || !routed.envelope.equals(envelope)) {
+        RoutedEnvelope routed = findEnvelope(envelope);
+        if (routed == null) {
             return null;
         }
         envelopes.remove(routed.key);

@@ -1,5 +1,8 @@
 package org.nauset.client.internal.routing;
 
+import org.nauset.client.Delivery;
+import java.util.stream.Stream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.envelope.EntryKind;
@@ -7,6 +10,8 @@ import org.nauset.protocol.envelope.Envelope;
 
 /** An envelope that the router sends until it is final or withdrawn. */
 final class RoutedEnvelope extends SendHistory {
+    private static final int MAX_RECORDED_VALIDATORS = 8;
+
     /** Without a signature. */
     final Envelope envelope;
 
@@ -32,6 +37,11 @@ final class RoutedEnvelope extends SendHistory {
 
     boolean isFinished;
 
+    // Only for diagnosis.
+    private List<Integer> validatorIndexes = List.of();
+    private int transmissionCount;
+    private long firstTransmissionMillis;
+
     RoutedEnvelope(Envelope envelope, boolean isResumed, long nowMillis) {
         super(nowMillis, false);
         creditCost = CreditCost.computeCost(envelope);
@@ -51,6 +61,25 @@ final class RoutedEnvelope extends SendHistory {
             return -1;
         }
         return firstSequence * 2 + (kindCode == EntryKind.CANCELLATION.getCode() ? 1 : 0);
+    }
+
+    void recordTransmission(int validatorIndex, long nowMillis) {
+        if (transmissionCount++ == 0) {
+            firstTransmissionMillis = nowMillis;
+            validatorIndexes = List.of(validatorIndex);
+        } else {
+            validatorIndexes = Stream.concat(validatorIndexes.stream(), Stream.of(validatorIndex))
+                    .skip(transmissionCount > MAX_RECORDED_VALIDATORS ? 1 : 0)
+                    .toList();
+        }
+    }
+
+    /** Null before the first transmission. */
+    @Nullable
+    Delivery describeDelivery(long nowMillis) {
+        return transmissionCount == 0
+                ? null
+                : new Delivery(validatorIndexes, transmissionCount - 1, firstTransmissionMillis - addedMillis, nowMillis - firstTransmissionMillis);
     }
 
     int getSizeBytes() {

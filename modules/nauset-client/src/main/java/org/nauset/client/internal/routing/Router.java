@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import org.nauset.client.Delivery;
 import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
 
 import com.google.common.primitives.Longs;
@@ -145,6 +146,12 @@ public final class Router {
         envelopes.addEnvelope(envelope, isResumed, nowMillis);
         envelopesPerSecond.addCount(1, nowMillis);
         instructionsPerSecond.addCount(envelope.getPayloads().size(), nowMillis);
+    }
+
+    /** Null unless the envelope is open and has been sent. */
+    public @Nullable Delivery findDelivery(Envelope envelope) {
+        RoutedEnvelope routed = envelopes.findEnvelope(envelope);
+        return routed == null ? null : routed.describeDelivery(ports.getMillis());
     }
 
     /** @param receipt the receipt that the listener is handling, if it completes the envelope; otherwise null */

@@ -1,5 +1,7 @@
 package org.nauset.gateway.internal.cluster;
 
+import java.util.function.BiConsumer;
+import org.nauset.client.Delivery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ public final class ClientClusterChannel implements ClusterChannel {
     static final int PAUSE_EVENT_COUNT = 65_536;
 
     private final Runnable wakeUpHandler;
+    private final BiConsumer<Long, Delivery> deliveryHandler;
     private final SessionChannel channel;
 
     // Both are guarded by this.
@@ -31,9 +34,11 @@ public final class ClientClusterChannel implements ClusterChannel {
     /**
      * @param channelOpener calls a SessionChannel.open method with the listener
      * @param wakeUpHandler runs after an event is queued
+     * @param deliveryHandler see {@link SessionChannel.Listener#handleDelivery}
      */
     public ClientClusterChannel(
-            Function<SessionChannel.Listener, SessionChannel> channelOpener, Runnable wakeUpHandler) {
+            Function<SessionChannel.Listener, SessionChannel> channelOpener, Runnable wakeUpHandler, BiConsumer<Long, Delivery> deliveryHandler) {
+        this.deliveryHandler = deliveryHandler;
         this.wakeUpHandler = wakeUpHandler;
         synchronized (this) {
             channel = channelOpener.apply(new EventListener());
@@ -115,6 +120,11 @@ public final class ClientClusterChannel implements ClusterChannel {
         @Override
         public void handleReceipt(Receipt receipt) {
             queueEvent(new ClusterEvent.ReceiptVerified(receipt));
+        }
+
+        @Override
+        public void handleDelivery(long ordinal, Delivery delivery) {
+            deliveryHandler.accept(ordinal, delivery);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.cluster;
 
+import org.nauset.client.Delivery;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
@@ -18,6 +19,7 @@ public final class NetworkClusterPort implements ClusterPort {
     private final Credentials credentials;
     private final GatewaySettings settings;
     private final ClusterWatcher watcher;
+    private final RecentDeliveries deliveries = new RecentDeliveries();
 
     public NetworkClusterPort(ClientContext context, Credentials credentials, GatewaySettings settings) {
         this.context = context;
@@ -44,7 +46,12 @@ public final class NetworkClusterPort implements ClusterPort {
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
-                listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener), wakeUpHandler);
+                listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener), wakeUpHandler, deliveries::addDelivery);
+    }
+
+    @Override
+    public @Nullable Delivery findDelivery(long ordinal) {
+        return deliveries.findDelivery(ordinal);
     }
 
     @Override

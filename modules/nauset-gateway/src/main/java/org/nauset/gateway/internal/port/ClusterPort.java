@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.port;
 
+import org.nauset.client.Delivery;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.BlockHeader;
@@ -23,6 +24,11 @@ public interface ClusterPort extends AutoCloseable {
      * @param wakeUpHandler runs on any thread after an event is queued
      */
     ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler);
+
+    /** For diagnosis. Null unless this instance has recently sent the entry with that ordinal. Thread-safe. */
+    default @Nullable Delivery findDelivery(long ordinal) {
+        return null;
+    }
 
     @Override
     void close();

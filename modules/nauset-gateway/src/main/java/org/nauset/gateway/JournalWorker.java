@@ -1,5 +1,6 @@
 package org.nauset.gateway;
 
+import java.util.concurrent.locks.LockSupport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,9 @@ final class JournalWorker {
     private static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
     private static final int MAX_STEP_REQUEST_COUNT = 2048;
+
+    /** A commit costs as much as ten payments. Under load, this halves the thread's CPU time, and adds 1 ms on average. */
+    private static final long MIN_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final GatewayStateMachine machine;
     private final Supplier<@Nullable String> journalStallReader;
@@ -132,6 +136,7 @@ final class JournalWorker {
     private void runSteps() throws InterruptedException {
         while (!isClosing
                 && !(isDraining && requests.isEmpty() && machine.getStatus().pendingCount() == 0)) {
+            long startNanos = System.nanoTime();
             wakeUpSignal.drainPermits();
             requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
             boolean hasMoreEvents = machine.runStep(stepRequests);
@@ -139,6 +144,9 @@ final class JournalWorker {
             Phase phase = machine.getStatus().phase();
             if (phase == Phase.ACTIVE || phase == Phase.STANDBY) {
                 startResult.complete(true);
+            }
+            if (!hasMoreEvents) {
+                LockSupport.parkNanos(startNanos + MIN_STEP_INTERVAL_NANOS - System.nanoTime());
             }
             if (requests.isEmpty() && !hasMoreEvents) {
                 boolean unusedIsSignalled =

@@ -18,9 +18,16 @@ final class LineReader {
     private static final String NUL_MESSAGE =
             "has a NUL byte, like UTF-16 or binary data; expected UTF-8 text or Base64";
 
+    private static final int CHUNK_BYTES = 64 << 10;
+
     private final InputStream input;
+    private final byte[] chunk = new byte[CHUNK_BYTES];
     private final int maxLineBytes;
     private final byte[] buffer;
+    // The unread part of chunk.
+    private int chunkStart;
+    private int chunkEnd;
+
     private long lineNumber;
     private boolean isAtEnd;
 
@@ -114,12 +121,22 @@ final class LineReader {
     private int fillBuffer() throws IOException {
         int length = 0;
         while (length < buffer.length) {
-            int value = input.read();
-            isAtEnd = value < 0;
-            if (isAtEnd || value == '\n') {
+            if (chunkStart == chunkEnd) {
+                chunkStart = 0;
+                chunkEnd = Math.max(0, input.read(chunk));
+                isAtEnd = chunkEnd == 0;
+            }
+            int limit = Math.min(chunkEnd, chunkStart + buffer.length - length);
+            int end = chunkStart;
+            while (end < limit && chunk[end] != '\n') {
+                end++;
+            }
+            System.arraycopy(chunk, chunkStart, buffer, length, end - chunkStart);
+            length += end - chunkStart;
+            chunkStart = end < limit ? end + 1 : end;
+            if (isAtEnd || end < limit) {
                 break;
             }
-            buffer[length++] = (byte) value;
         }
         return length;
     }

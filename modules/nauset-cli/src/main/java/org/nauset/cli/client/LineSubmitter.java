@@ -34,8 +34,8 @@ import org.nauset.protocol.grpc.ErrorCode;
  * After a failure or a signal it submits no further line, and accounts for every line that it has submitted.
  */
 final class LineSubmitter {
-    /** Lines without a printed receipt; at most 256 MiB with the default payload limit. */
-    private static final int MAX_PENDING_LINES = 8192;
+    /** Lines without a printed receipt, which is 100,000 per second at a latency of 0.3 s. The gateway bounds their payloads. */
+    private static final int MAX_PENDING_LINES = 32_768;
     /** About one output buffer. After a failed write, these receipts count as not printed. */
     private static final int MAX_UNFLUSHED_LINES = 32;
     /** Above the promised latency, and below the 10 s after which container platforms send SIGKILL. */
@@ -121,12 +121,12 @@ final class LineSubmitter {
             }
             if (outcome.status() == Outcome.Status.FINAL) {
                 writeOutput(() -> {
-                    output.writeLine(ReceiptJson.formatReceipt(outcome.receipt()));
+                    output.writeJsonLine(ReceiptJson.createDocument(outcome.receipt()));
                     unflushedLines.add(line);
                 });
             } else if (outcome.status() == Outcome.Status.EXPIRED || outcome.status() == Outcome.Status.UNDELIVERABLE) {
                 // The line stays in the report, which names it as never final.
-                writeOutput(() -> output.writeLine(ReceiptJson.formatReceipt(outcome.receipt())));
+                writeOutput(() -> output.writeJsonLine(ReceiptJson.createDocument(outcome.receipt())));
                 if (!hasFailed()) {
                     stopSubmitting("line " + lineNumber
                             + (outcome.status() == Outcome.Status.EXPIRED

@@ -1,5 +1,6 @@
 package org.nauset.client.fake;
 
+import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,7 +127,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         }
     }
 
-    /** One element per copy of an envelope. */
+    /** One element per copy of an instruction. */
     public List<Long> listSentSequences() {
         return List.copyOf(sentSequences);
     }
@@ -227,17 +228,17 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         @Override
         public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
-            envelopes.forEach(envelope -> sentSequences.add(envelope.getFirstSequence()));
+            envelopes.forEach(envelope -> LongStream.range(envelope.getFirstSequence(), envelope.getEndSequence()).forEach(sentSequences::add));
             if (getFault() == Fault.SATURATED || getFault() == Fault.CUT_OFF) {
                 return;
             }
             scheduleReply(
                     1,
-                    () -> envelopes.forEach(envelope -> addEntry(
-                            envelope.getKind(),
-                            envelope.getFirstSequence(),
-                            envelope.getPayloads().get(0),
-                            envelope.getAttributes(0))),
+                    () -> envelopes.forEach(envelope -> {
+                        for (int index = 0; index < envelope.getPayloads().size(); index++) {
+                            addEntry(envelope.getKind(), envelope.getFirstSequence() + index, envelope.getPayloads().get(index), envelope.getAttributes(index));
+                        }
+                    }),
                     listener::handleFailure);
         }
 

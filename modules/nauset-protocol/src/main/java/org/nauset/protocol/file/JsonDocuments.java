@@ -1,5 +1,8 @@
 package org.nauset.protocol.file;
 
+import com.fasterxml.jackson.core.json.UTF8JsonGenerator;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -47,6 +50,7 @@ public final class JsonDocuments {
                     .addSerializer(Enum.class, new LowerCaseSerializer())
                     .setDeserializerModifier(new LowerCaseEnums())
                     .addSerializer(Bytes.class, new HexSerializer())
+                    .addSerializer(byte[].class, new Base64Serializer())
                     .addDeserializer(Bytes.class, new HexDeserializer()))
             .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -247,7 +251,24 @@ public final class JsonDocuments {
     private static final class HexSerializer extends JsonSerializer<Bytes> {
         @Override
         public void serialize(Bytes value, JsonGenerator generator, SerializerProvider provider) throws IOException {
-            generator.writeString(value.toHex());
+            writeAsciiString(generator, value.toHex().getBytes(StandardCharsets.ISO_8859_1));
+        }
+    }
+
+    /** The JDK's encoder uses vector instructions, and Jackson's does not. */
+    private static final class Base64Serializer extends JsonSerializer<byte[]> {
+        @Override
+        public void serialize(byte[] value, JsonGenerator generator, SerializerProvider provider) throws IOException {
+            writeAsciiString(generator, Base64.getEncoder().encode(value));
+        }
+    }
+
+    /** @param text needs no escaping, so it is copied unchecked */
+    private static void writeAsciiString(JsonGenerator generator, byte[] text) throws IOException {
+        if (generator instanceof UTF8JsonGenerator) {
+            generator.writeRawUTF8String(text, 0, text.length);
+        } else {
+            generator.writeString(new String(text, StandardCharsets.ISO_8859_1));
         }
     }
 

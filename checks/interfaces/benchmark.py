@@ -92,7 +92,9 @@ class Benchmark:
     def measure_sealed(self) -> None:
         for member_index in (0, 1):
             member_directory = self.directory / f"members/{member_index}"
-            run_nauset("member", "publish-key", "--config", member_directory / "member.toml", "--keyring", member_directory / "keyring")
+            run_nauset(
+                "member", "publish-key", "--config", member_directory / "member.toml", "--keyring", member_directory / "keyring"
+            )
         self.measure_submission("submit_sealed", "--to index:0", self.count, self.get_sealable_bytes())
         arguments = f"inbox tail --config reader.toml --keyring members/0/keyring --from 0 --count {self.count}"
         self.measure_command("inbox_tail", arguments, self.count)

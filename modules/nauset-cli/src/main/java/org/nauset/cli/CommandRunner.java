@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.cli.logging.LogFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.nauset.admin.UsageException;
+import org.nauset.cli.logging.LogFormat;
 import org.nauset.protocol.file.ConfigException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

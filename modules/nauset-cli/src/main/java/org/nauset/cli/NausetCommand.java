@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import org.nauset.cli.logging.LogFormat;
 import java.util.List;
 import org.nauset.cli.aot.AotCacheCommand;
 import org.nauset.cli.audit.AuditCommand;
@@ -19,6 +18,7 @@ import org.nauset.cli.enrolment.MemberCommand;
 import org.nauset.cli.gateway.GatewayCommand;
 import org.nauset.cli.inbox.DisclosureCommand;
 import org.nauset.cli.inbox.InboxCommand;
+import org.nauset.cli.logging.LogFormat;
 import org.nauset.cli.observer.ObserverCommand;
 import org.nauset.cli.reader.ReaderCommand;
 import org.nauset.cli.reconfigure.ReconfigureCommand;

@@ -1,6 +1,5 @@
 package org.nauset.cli;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** One {@code nauset gateway serve} process at a time, with its state and output under a directory. */
 final class HttpGatewayProcess implements AutoCloseable {
@@ -43,15 +43,15 @@ final class HttpGatewayProcess implements AutoCloseable {
     void startProcess(Consumer<ProcessBuilder> customizer) throws IOException {
         Path stateDirectory = directory.resolve("state");
         ProcessBuilder builder = CommandResult.createProcessBuilder(
-                        directory.resolve("gateway"),
-                        "gateway",
-                        "serve",
-                        "--config",
-                        configFile,
-                        "--state-dir",
-                        stateDirectory,
-                        "--listen",
-                        listenAddress);
+                directory.resolve("gateway"),
+                "gateway",
+                "serve",
+                "--config",
+                configFile,
+                "--state-dir",
+                stateDirectory,
+                "--listen",
+                listenAddress);
         customizer.accept(builder);
         process = builder.start();
         HttpRequest probe = HttpRequest.newBuilder(URI.create("http://" + listenAddress + "/readyz"))

@@ -1,27 +1,27 @@
 package org.nauset.cli;
 
-import static org.nauset.protocol.Polling.waitUntil;
-import org.nauset.validator.peer.LoopbackPorts;
-import org.nauset.protocol.api.CallerRole;
-import org.nauset.client.ClientConfig;
-import org.nauset.admin.cluster.ValidatorAddresses;
-import org.nauset.admin.cluster.LocalCluster;
-import org.nauset.admin.cluster.ClusterLayout;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.nauset.protocol.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.admin.cluster.ClusterLayout;
+import org.nauset.admin.cluster.LocalCluster;
+import org.nauset.admin.cluster.ValidatorAddresses;
+import org.nauset.client.ClientConfig;
+import org.nauset.protocol.api.CallerRole;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** Follows "Explaining one payment" in docs/monitoring.md, with every process in the JSON format. */
 class LoggingProcessTest {
@@ -46,9 +46,19 @@ class LoggingProcessTest {
         layout = new ClusterLayout(directory.resolve("cluster"));
         int basePort = LoopbackPorts.reservePorts(VALIDATOR_PORT_COUNT + 1);
         String directoryOption = "--dir=" + layout.directory();
-        runCommand("json", "cluster", "init", directoryOption, "--validators=4", "--gateways=2", "--base-port", basePort)
+        runCommand(
+                        "json",
+                        "cluster",
+                        "init",
+                        directoryOption,
+                        "--validators=4",
+                        "--gateways=2",
+                        "--base-port",
+                        basePort)
                 .assertSuccess();
-        assertThat(parseRecords(runCommand("json", "cluster", "start", directoryOption).assertSuccess().errors()))
+        assertThat(parseRecords(runCommand("json", "cluster", "start", directoryOption)
+                        .assertSuccess()
+                        .errors()))
                 .isNotEmpty();
         long position;
         try (HttpGatewayProcess gateway = new HttpGatewayProcess(
@@ -88,9 +98,11 @@ class LoggingProcessTest {
         assertThat(outcome.get("validators"))
                 .hasSize(Math.min(8, outcome.get("resend_count").asInt() + 1))
                 .allMatch(index -> index.isInt() && index.asInt() < 4);
-        assertThat(outcome.get("cluster_ms").asLong()).isBetween(1L, outcome.get("total_ms").asLong() + 1);
+        assertThat(outcome.get("cluster_ms").asLong())
+                .isBetween(1L, outcome.get("total_ms").asLong() + 1);
         assertThat(List.of("read_ms", "journal_ms", "credit_ms"))
-                .allMatch(name -> outcome.get(name).isNumber() && outcome.get(name).asLong() >= 0);
+                .allMatch(name ->
+                        outcome.get(name).isNumber() && outcome.get(name).asLong() >= 0);
 
         gateway.traceparent = "invalid";
         JsonNode receipt = gateway.sendRequest("PUT", target + 60, PAYLOAD, 200).get("receipt");
@@ -99,7 +111,9 @@ class LoggingProcessTest {
         assertThat(List.of(outcome.get("position"), stored.get("position"))).containsOnly(receipt.get("position"));
         gateway.sendRequest("PUT", target + 60, PAYLOAD + "0", 409);
         assertThat(waitForRecord(logFile, "Refused").get("code").asInt()).isEqualTo(409);
-        assertThat(parseRecords(Files.readString(logFile)).toString()).contains("Listening").doesNotContain(PAYLOAD);
+        assertThat(parseRecords(Files.readString(logFile)).toString())
+                .contains("Listening")
+                .doesNotContain(PAYLOAD);
         return receipt.get("position").asLong();
     }
 
@@ -107,7 +121,19 @@ class LoggingProcessTest {
         String reader = "--config=" + layout.getReaderConfigFile();
         runCommand("json", "tail", reader, "--validator=2", "--from=" + position, "--count=1")
                 .assertSuccess();
-        runCommand("json", "inbox", "tail", reader, "--validator=3", "--keyring=" + Files.createDirectory(directory.resolve("keyring"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"))), "--from=0", "--count=1")
+        runCommand(
+                        "json",
+                        "inbox",
+                        "tail",
+                        reader,
+                        "--validator=3",
+                        "--keyring="
+                                + Files.createDirectory(
+                                        directory.resolve("keyring"),
+                                        PosixFilePermissions.asFileAttribute(
+                                                PosixFilePermissions.fromString("rwx------"))),
+                        "--from=0",
+                        "--count=1")
                 .assertSuccess();
         String readerId = ClientConfig.read(layout.getReaderConfigFile())
                 .readCredentials(CallerRole.READER)
@@ -118,8 +144,10 @@ class LoggingProcessTest {
         JsonNode inboxRead = waitForRecord(layout.getLogFile(3), "ordinal_ranges");
         assertThat(orderRead.get("position_ranges").get(0).get(1).asLong()).isEqualTo(position + 1);
         assertThat(inboxRead.get("ordinal_ranges")).hasToString("[[0,1]]");
-        assertThat(List.of(orderRead, inboxRead)).allMatch(read -> read.get("reader").asText().equals(readerId));
-        assertThat(parseRecords(Files.readString(layout.getLogFile(0))).toString()).doesNotContain("_ranges");
+        assertThat(List.of(orderRead, inboxRead))
+                .allMatch(read -> read.get("reader").asText().equals(readerId));
+        assertThat(parseRecords(Files.readString(layout.getLogFile(0))).toString())
+                .doesNotContain("_ranges");
     }
 
     private static JsonNode waitForRecord(Path logFile, String text) throws IOException {
@@ -137,7 +165,9 @@ class LoggingProcessTest {
         List<JsonNode> records = new ArrayList<>();
         for (String line : log.lines().toList()) {
             records.add(new ObjectMapper().readTree(line));
-            assertThat(records.getLast().fieldNames()).toIterable().startsWith("time", "level", "thread", "logger", "message");
+            assertThat(records.getLast().fieldNames())
+                    .toIterable()
+                    .startsWith("time", "level", "thread", "logger", "message");
         }
         return records;
     }

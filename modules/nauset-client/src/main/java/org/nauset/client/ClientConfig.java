@@ -54,14 +54,29 @@ public record ClientConfig(
 
     /** @throws ConfigException if a key is missing, unknown or out of range */
     public static ClientConfig read(Path path) {
+        return readCompletely(path, false);
+    }
+
+    /** Like {@link #read(Path)}, but max_envelope_instructions is at its maximum by default. For a sender of many instructions. */
+    public static ClientConfig readForBatching(Path path) {
+        return readCompletely(path, true);
+    }
+
+    private static ClientConfig readCompletely(Path path, boolean prefersBatches) {
         ConfigFile file = ConfigFile.read(path);
-        ClientConfig config = read(file);
+        ClientConfig config = read(file, prefersBatches);
         file.rejectUnknownKeys();
         return config;
     }
 
     /** For a file that has further keys. */
     public static ClientConfig read(ConfigFile file) {
+        return read(file, false);
+    }
+
+    private static ClientConfig read(ConfigFile file, boolean prefersBatches) {
+        int defaultEnvelopeInstructions =
+                prefersBatches || file.hasKey("key_uri") ? ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS : 1;
         Path genesisFile = file.getPath("genesis_file");
         return new ClientConfig(
                 genesisFile,
@@ -70,7 +85,11 @@ public record ClientConfig(
                 readRole(file),
                 file.getAddressTable("validator_addresses", Member.MAX_MEMBER_COUNT),
                 file.getIntList("preferred_validators", 0, Member.MAX_MEMBER_COUNT - 1),
-                file.getInt("max_envelope_instructions", ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS, 1, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),
+                file.getInt(
+                        "max_envelope_instructions",
+                        defaultEnvelopeInstructions,
+                        1,
+                        ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS),
                 file.getInt("max_in_flight_instructions", MAX_IN_FLIGHT_INSTRUCTIONS, 1, MAX_IN_FLIGHT_INSTRUCTIONS),
                 file.hasKey("epoch_file")
                         ? file.getPath("epoch_file")

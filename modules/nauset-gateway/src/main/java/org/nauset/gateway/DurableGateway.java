@@ -1,7 +1,5 @@
 package org.nauset.gateway;
 
-import org.nauset.client.gateway.Outcome;
-import org.nauset.client.Delivery;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.Delivery;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.concurrent.GuardedFuture;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.Outcome;
 import org.nauset.client.sealing.Instruction;
 import org.nauset.client.sealing.InstructionSealer;
 import org.nauset.client.sealing.RecipientNames;

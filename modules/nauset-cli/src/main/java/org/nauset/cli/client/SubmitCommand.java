@@ -80,7 +80,7 @@ public final class SubmitCommand implements Callable<Integer> {
         if (isUnsealed && recipientLists.isEmpty()) {
             throw new UsageException("--unsealed needs --to");
         }
-        ClientConfig config = ClientConfig.read(configOption.getFile());
+        ClientConfig config = ClientConfig.readForBatching(configOption.getFile());
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             GatewaySettings settings = GatewaySettings.fromConfig(config).withOrdered(true);

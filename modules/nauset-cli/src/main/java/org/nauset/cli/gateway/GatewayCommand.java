@@ -64,7 +64,8 @@ public final class GatewayCommand {
 
         @Option(
                 names = "--log-outcomes",
-                description = "Logs each outcome and refusal, with the trace ID of the traceparent header and the stages' durations.")
+                description =
+                        "Logs each outcome and refusal, with the trace ID of the traceparent header and the stages' durations.")
         boolean logsOutcomes;
     }
 
@@ -73,7 +74,7 @@ public final class GatewayCommand {
             description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.")
     void serveRequests(@Mixin ServeOptions options) throws Exception {
         JournalSettings journal = createJournalSettings(options);
-        ClientConfig config = ClientConfig.read(options.configOption.getFile());
+        ClientConfig config = ClientConfig.readForBatching(options.configOption.getFile());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
         try (HttpServer server = options.listenOptions.bindServer(DEFAULT_PORT);
                 ClientContext context = ClientContext.open(config)) {

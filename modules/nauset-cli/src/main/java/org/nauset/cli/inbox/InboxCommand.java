@@ -1,6 +1,5 @@
 package org.nauset.cli.inbox;
 
-import org.nauset.cli.ValidatorSelection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
+import org.nauset.cli.ValidatorSelection;
 import org.nauset.cli.client.LineFiles;
 import org.nauset.cli.client.LinePrinter;
 import org.nauset.cli.client.ReceiptCommand;
@@ -82,8 +82,8 @@ public final class InboxCommand {
                     Path keyringDirectory,
             @Option(names = "--from", required = true, paramLabel = "N", description = "The first ordinal.")
                     long fromOrdinal,
-            @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.")
-                    @Nullable Integer validatorIndex,
+            @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.") @Nullable
+                    Integer validatorIndex,
             @Mixin LinePrinter printer) {
         printer.checkOptions();
         UsageException.checkOptionRange("from", fromOrdinal, 0, ByteReader.MAX_COUNTER);
@@ -94,13 +94,18 @@ public final class InboxCommand {
                         context,
                         config.readCredentials(context.getGenesis(), CallerRole.READER),
                         keyring,
-                        fromOrdinal, validatorIndex))) {
+                        fromOrdinal,
+                        validatorIndex))) {
             printer.printStream(stream);
         }
     }
 
     private static InboxReader openReader(
-            ClientContext context, Credentials credentials, Keyring keyring, long fromOrdinal, @Nullable Integer validatorIndex) {
+            ClientContext context,
+            Credentials credentials,
+            Keyring keyring,
+            long fromOrdinal,
+            @Nullable Integer validatorIndex) {
         if (validatorIndex == null) {
             return InboxReader.open(context, credentials, keyring, fromOrdinal);
         }

@@ -17,8 +17,9 @@ import org.nauset.protocol.file.JsonDocuments;
 
 /** Writes one JSON object per line to standard error. Logback's own JSON encoder would turn numbers and lists into strings. */
 public final class JsonLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
-    private static final DateTimeFormatter TIME_FORMAT =
-            DateTimeFormatter.ofPattern("yyyy-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final DateTimeFormatter TIME_FORMAT = DateTimeFormatter.ofPattern(
+                    "yyyy-MM-dd'T'HH:mm:ss.SSSX", Locale.ROOT)
+            .withZone(ZoneOffset.UTC);
 
     /** System.err is a {@link JsonLineStream}. */
     private static final PrintStream OUTPUT = new PrintStream(new FileOutputStream(FileDescriptor.err));

@@ -28,7 +28,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     /** A busy gateway sends at most one request in this time, which is small against a round of 50 ms. */
     private static final long MIN_FLUSH_INTERVAL_MILLIS = 4;
 
-
     /** A flush also starts the timeouts of admission, so an unavailable key must not delay it for ever. */
     private static final long MAX_SIGNER_WAIT_MILLIS = 250;
 

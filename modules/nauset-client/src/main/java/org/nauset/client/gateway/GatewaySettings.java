@@ -8,12 +8,13 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  *     It is off because that validator's capacity then limits the gateway. Turn it on if an instruction depends on an
  *     earlier one. See journal/design-review.md.
  * @param maxEnvelopeInstructions how many instructions may share an envelope and its signature. Only those that are sent
- *     together do, so it adds no wait. See journal/interfaces.md.
+ *     together do, so it adds no wait. It is 1 because an envelope is resent whole, also where a failover's window is
+ *     smaller. Raise it if signing limits a gateway's rate. See journal/interfaces.md.
  * @param maxInFlightInstructions the upper bound of the adaptive in-flight limit
  */
 public record GatewaySettings(boolean isOrdered, int maxEnvelopeInstructions, int maxInFlightInstructions) {
     public static final GatewaySettings DEFAULTS =
-            new GatewaySettings(false, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS, ClientConfig.MAX_IN_FLIGHT_INSTRUCTIONS);
+            new GatewaySettings(false, 1, ClientConfig.MAX_IN_FLIGHT_INSTRUCTIONS);
 
     public GatewaySettings {
         checkCount("maxEnvelopeInstructions", maxEnvelopeInstructions, ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS);

@@ -1,10 +1,10 @@
 package org.nauset.client.gateway;
 
-import org.nauset.client.Delivery;
 import java.util.List;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
+import org.nauset.client.Delivery;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;

@@ -1,6 +1,5 @@
 package org.nauset.client.gateway;
 
-import org.nauset.client.Delivery;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.Delivery;
 import org.nauset.client.gateway.EnvelopeBatcher.PendingEnvelope;
 import org.nauset.client.internal.routing.GatewayPorts;
 import org.nauset.protocol.block.EntryLeaf;

@@ -235,9 +235,8 @@ public final class FullClusterPorts extends StalledClusterPorts {
                 new BlockHeader(
                         ++height, Digest.ZERO, 0, entryCount, 0, Digest.ZERO, Digest.ZERO, getMillis(), Digest.ZERO, 0),
                 Bytes.EMPTY);
-        for (int count = 0; count < capacityPerSecond * BLOCK_INTERVAL_MILLIS / 1000 && hasDueEnvelope(); ) {
+        for (int count = 0; count < capacityPerSecond * BLOCK_INTERVAL_MILLIS / 1000 && hasDueEnvelope(); count++) {
             Envelope envelope = queue.remove().envelope();
-            count += envelope.getPayloads().size();
             for (int index = 0; index < envelope.getPayloads().size(); index++) {
                 EntryLeaf leaf = new EntryLeaf(
                         0,

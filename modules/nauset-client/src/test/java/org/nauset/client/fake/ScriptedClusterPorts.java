@@ -1,6 +1,5 @@
 package org.nauset.client.fake;
 
-import java.util.stream.LongStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.protocol.block.BlockHeader;
@@ -228,7 +228,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         @Override
         public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
-            envelopes.forEach(envelope -> LongStream.range(envelope.getFirstSequence(), envelope.getEndSequence()).forEach(sentSequences::add));
+            envelopes.forEach(envelope -> LongStream.range(envelope.getFirstSequence(), envelope.getEndSequence())
+                    .forEach(sentSequences::add));
             if (getFault() == Fault.SATURATED || getFault() == Fault.CUT_OFF) {
                 return;
             }
@@ -236,7 +237,11 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                     1,
                     () -> envelopes.forEach(envelope -> {
                         for (int index = 0; index < envelope.getPayloads().size(); index++) {
-                            addEntry(envelope.getKind(), envelope.getFirstSequence() + index, envelope.getPayloads().get(index), envelope.getAttributes(index));
+                            addEntry(
+                                    envelope.getKind(),
+                                    envelope.getFirstSequence() + index,
+                                    envelope.getPayloads().get(index),
+                                    envelope.getAttributes(index));
                         }
                     }),
                     listener::handleFailure);

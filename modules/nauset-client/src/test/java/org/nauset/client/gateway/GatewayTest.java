@@ -50,7 +50,7 @@ class GatewayTest {
     @Test
     void deliversReceiptsInOrdinalOrderOverOneConnection() {
         cluster.getValidators().subList(1, 4).forEach(validator -> validator.setBehavior(Behavior.SILENT));
-        Gateway gateway = openGateway(GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(1), GatewayStart.FIRST_USE);
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE);
         gateway.waitForConnection().join();
         FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 0, 100));
         assertOrdinals(0, 100);

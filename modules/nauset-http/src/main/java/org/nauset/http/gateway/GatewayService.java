@@ -17,7 +17,9 @@ public final class GatewayService implements HttpService {
     /** @param logsOutcomes whether each outcome and refusal gets a log line */
     public GatewayService(DurableGateway gateway, boolean logsOutcomes) {
         this.gateway = gateway;
-        instructionRoute = new Route(InstructionResource.METHODS, new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null));
+        instructionRoute = new Route(
+                InstructionResource.METHODS,
+                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null));
     }
 
     @Override

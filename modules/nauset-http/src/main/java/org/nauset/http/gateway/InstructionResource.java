@@ -1,7 +1,5 @@
 package org.nauset.http.gateway;
 
-import java.util.concurrent.CompletionException;
-import com.fasterxml.jackson.annotation.JsonRawValue;
 import java.net.URI;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -9,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -52,7 +50,8 @@ final class InstructionResource implements HttpService.Resource {
             @Nullable Object receipt) {}
 
     /** @param outcome null while it is pending */
-    private record Answer(DurableSubmission submission, @Nullable Outcome outcome) {}
+    private record Answer(
+            DurableSubmission submission, @Nullable Outcome outcome) {}
 
     private final DurableGateway gateway;
     private final @Nullable OutcomeLog log;
@@ -86,17 +85,20 @@ final class InstructionResource implements HttpService.Resource {
     private CompletableFuture<Answer> executeRequest(Request request, String key, Bytes payload, RequestBody body) {
         OutcomeLog.Trace trace = log == null ? null : OutcomeLog.Trace.create(request, key);
         String method = request.getMethod();
-        QueryParameters parameters = new QueryParameters(request, method.equals("PUT") ? PUT_PARAMETERS : OTHER_PARAMETERS);
+        QueryParameters parameters =
+                new QueryParameters(request, method.equals("PUT") ? PUT_PARAMETERS : OTHER_PARAMETERS);
         int waitSeconds = parameters.parseWaitSeconds(method.equals("GET") ? 0 : DEFAULT_WAIT_SECONDS);
         CompletableFuture<DurableSubmission> reply = switch (method) {
             case "PUT" -> submitInstruction(key, payload, parameters, body);
             case "DELETE" -> gateway.cancel(key);
             default -> gateway.find(key);
         };
-        return reply.copy().orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS).thenCompose(submission -> waitForOutcome(
-                submission,
-                log == null || trace == null ? submission.outcome() : log.watchOutcome(trace, submission),
-                waitSeconds));
+        return reply.copy()
+                .orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .thenCompose(submission -> waitForOutcome(
+                        submission,
+                        log == null || trace == null ? submission.outcome() : log.watchOutcome(trace, submission),
+                        waitSeconds));
     }
 
     private CompletableFuture<DurableSubmission> submitInstruction(
@@ -126,7 +128,8 @@ final class InstructionResource implements HttpService.Resource {
     }
 
     /** The timeout releases the outcome's future, and does not affect the instruction. */
-    private static CompletableFuture<Answer> waitForOutcome(DurableSubmission submission, CompletableFuture<Outcome> outcome, int waitSeconds) {
+    private static CompletableFuture<Answer> waitForOutcome(
+            DurableSubmission submission, CompletableFuture<Outcome> outcome, int waitSeconds) {
         if (waitSeconds == 0) {
             outcome.complete(null);
         }

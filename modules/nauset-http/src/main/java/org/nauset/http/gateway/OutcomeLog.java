@@ -1,6 +1,5 @@
 package org.nauset.http.gateway;
 
-import org.nauset.http.server.HttpRefusalException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.nauset.client.Delivery;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableSubmission;
+import org.nauset.http.server.HttpRefusalException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.spi.LoggingEventBuilder;

@@ -1,17 +1,15 @@
 package org.nauset.http.gateway;
 
-import org.nauset.http.server.BodyReader;
-import org.eclipse.jetty.util.BufferUtil;
-import java.util.concurrent.CompletableFuture;
 import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.BufferUtil;
 import org.nauset.gateway.DurableGateway;
+import org.nauset.http.server.BodyReader;
 import org.nauset.http.server.HttpRefusalException;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -49,7 +47,9 @@ final class RequestBody implements AutoCloseable {
             }
             // A timeout is no fault of the request, and is short while the server is near its connection limit.
             throw new HttpRefusalException(
-                    failure instanceof TimeoutException ? HttpStatus.SERVICE_UNAVAILABLE_503 : HttpStatus.BAD_REQUEST_400,
+                    failure instanceof TimeoutException
+                            ? HttpStatus.SERVICE_UNAVAILABLE_503
+                            : HttpStatus.BAD_REQUEST_400,
                     "the body is incomplete: " + failure.getMessage());
         });
     }

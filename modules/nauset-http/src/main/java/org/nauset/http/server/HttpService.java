@@ -1,7 +1,7 @@
 package org.nauset.http.server;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
 import org.nauset.metrics.MetricRegistry;

@@ -1,16 +1,14 @@
 package org.nauset.http.server;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.io.Resources;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpFields;
@@ -20,7 +18,6 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
-import org.eclipse.jetty.util.Blocker;
 import org.eclipse.jetty.util.Callback;
 import org.nauset.metrics.MetricRegistry;
 
@@ -95,12 +92,14 @@ public final class ServiceHandler extends Handler.Abstract.NonBlocking {
     private CompletableFuture<HttpReply> answerServiceRequest(HttpService.Route route, Request request) {
         String certificateRefusal = HttpServer.findCertificateRefusal(request);
         if (certificateRefusal != null) {
-            return CompletableFuture.completedFuture(HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal));
+            return CompletableFuture.completedFuture(
+                    HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal));
         }
         if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
-            return CompletableFuture.completedFuture(HttpReply.createError(
-                    HttpStatus.UNAUTHORIZED_401,
-                    "expected the header Authorization: Bearer, with the content of the token file in the state directory"));
+            return CompletableFuture.completedFuture(
+                    HttpReply.createError(
+                            HttpStatus.UNAUTHORIZED_401,
+                            "expected the header Authorization: Bearer, with the content of the token file in the state directory"));
         }
         if (!route.methods().contains(request.getMethod())) {
             return CompletableFuture.completedFuture(createMethodError(request, route.methods()));

@@ -38,7 +38,8 @@ class InstructionResourceTest {
                         JournalSettings.createForSqlite(directory.resolve("journal.sqlite")));
                 HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 16);
                 HttpClient client = HttpClient.newHttpClient()) {
-            server.startServing(new ServiceHandler(new GatewayService(gateway, false), BearerToken.readOrCreate(directory)));
+            server.startServing(
+                    new ServiceHandler(new GatewayService(gateway, false), BearerToken.readOrCreate(directory)));
             FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
             CompletableFuture<Envelope> censored = new CompletableFuture<>();
             cluster.getValidators().forEach(validator -> {

@@ -150,7 +150,9 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
-                listener -> SessionChannel.open(network, settings, fromOrdinal, listener), wakeUpHandler, (ordinal, delivery) -> {});
+                listener -> SessionChannel.open(network, settings, fromOrdinal, listener),
+                wakeUpHandler,
+                (ordinal, delivery) -> {});
     }
 
     @Override

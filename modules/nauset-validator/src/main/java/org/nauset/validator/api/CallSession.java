@@ -34,7 +34,8 @@ record CallSession(Caller caller, Account account, ClientConnection connection, 
 
     /** See {@link ReadLog}. */
     void recordRead(String cursorName, long first, long end) {
-        counters.getReadLog().recordRead(new ReadLog.Reader(account.memberIndex(), getClientId(), cursorName), first, end);
+        counters.getReadLog()
+                .recordRead(new ReadLog.Reader(account.memberIndex(), getClientId(), cursorName), first, end);
     }
 
     ApiError createRevokedError() {

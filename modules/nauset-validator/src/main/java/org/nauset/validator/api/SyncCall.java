@@ -1,6 +1,5 @@
 package org.nauset.validator.api;
 
-import org.nauset.consensus.message.BlockReply;
 import io.grpc.stub.StreamObserver;
 import java.util.BitSet;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerMessage;
@@ -160,7 +160,12 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private Bytes readBlocks(BlockRequest request) {
         SyncServer.Reply reply = SyncServer.readBlocks(context.archive(), request);
         if (reply.message() instanceof BlockReply blocks && !blocks.parts().isEmpty()) {
-            responses.getSession().recordRead("height", request.firstHeight(), request.firstHeight() + blocks.parts().size());
+            responses
+                    .getSession()
+                    .recordRead(
+                            "height",
+                            request.firstHeight(),
+                            request.firstHeight() + blocks.parts().size());
         }
         return reply.encoded();
     }
@@ -203,8 +208,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
                     .encode();
         }
         Bytes reply = switch (liveRequest.getAndSet(null)) {
-            case BlockRequest request ->
-                readBlocks(request);
+            case BlockRequest request -> readBlocks(request);
             case SnapshotRequest request ->
                 snapshotLeases.serveChunk(callIndex, request, getNowMillis()).encode();
             case null, default -> Objects.requireNonNullElse(archiveReply.getAndSet(null), Bytes.EMPTY);

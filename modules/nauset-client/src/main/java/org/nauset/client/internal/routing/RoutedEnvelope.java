@@ -1,9 +1,9 @@
 package org.nauset.client.internal.routing;
 
-import org.nauset.client.Delivery;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.Delivery;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
@@ -79,7 +79,11 @@ final class RoutedEnvelope extends SendHistory {
     Delivery describeDelivery(long nowMillis) {
         return transmissionCount == 0
                 ? null
-                : new Delivery(validatorIndexes, transmissionCount - 1, firstTransmissionMillis - addedMillis, nowMillis - firstTransmissionMillis);
+                : new Delivery(
+                        validatorIndexes,
+                        transmissionCount - 1,
+                        firstTransmissionMillis - addedMillis,
+                        nowMillis - firstTransmissionMillis);
     }
 
     int getSizeBytes() {

@@ -1,6 +1,5 @@
 package org.nauset.client.internal.routing;
 
-import org.nauset.client.Delivery;
 import static org.nauset.client.internal.routing.FlowParameters.PROMISED_LATENCY_MILLIS;
 
 import com.google.common.primitives.Longs;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.Delivery;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;

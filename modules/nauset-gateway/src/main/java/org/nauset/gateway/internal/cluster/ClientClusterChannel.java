@@ -1,13 +1,13 @@
 package org.nauset.gateway.internal.cluster;
 
-import java.util.function.BiConsumer;
-import org.nauset.client.Delivery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.nauset.client.ClientException;
+import org.nauset.client.Delivery;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.client.gateway.SessionChannel;
 import org.nauset.gateway.internal.port.ClusterChannel;
@@ -37,7 +37,9 @@ public final class ClientClusterChannel implements ClusterChannel {
      * @param deliveryHandler see {@link SessionChannel.Listener#handleDelivery}
      */
     public ClientClusterChannel(
-            Function<SessionChannel.Listener, SessionChannel> channelOpener, Runnable wakeUpHandler, BiConsumer<Long, Delivery> deliveryHandler) {
+            Function<SessionChannel.Listener, SessionChannel> channelOpener,
+            Runnable wakeUpHandler,
+            BiConsumer<Long, Delivery> deliveryHandler) {
         this.deliveryHandler = deliveryHandler;
         this.wakeUpHandler = wakeUpHandler;
         synchronized (this) {

@@ -1,11 +1,11 @@
 package org.nauset.gateway.internal.cluster;
 
-import org.nauset.client.Delivery;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClusterWatcher;
 import org.nauset.client.Credentials;
+import org.nauset.client.Delivery;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.SessionChannel;
 import org.nauset.gateway.internal.port.ClusterChannel;
@@ -46,7 +46,9 @@ public final class NetworkClusterPort implements ClusterPort {
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
-                listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener), wakeUpHandler, deliveries::addDelivery);
+                listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener),
+                wakeUpHandler,
+                deliveries::addDelivery);
     }
 
     @Override

@@ -17,7 +17,8 @@ final class RecentDeliveries {
         slots.set(Math.floorMod(ordinal, CAPACITY), new Slot(ordinal, delivery));
     }
 
-    @Nullable Delivery findDelivery(long ordinal) {
+    @Nullable
+    Delivery findDelivery(long ordinal) {
         Slot slot = slots.get(Math.floorMod(ordinal, CAPACITY));
         return slot != null && slot.ordinal() == ordinal ? slot.delivery() : null;
     }

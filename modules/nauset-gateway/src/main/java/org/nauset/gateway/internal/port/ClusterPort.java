@@ -1,8 +1,8 @@
 package org.nauset.gateway.internal.port;
 
-import org.nauset.client.Delivery;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.Delivery;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Committee;
 

@@ -16,7 +16,8 @@ def run_load(deployment: Deployment, gateway: Server, rate: int, payload_bytes: 
         exec "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+UseZGC \
         -Xms2g -Xmx2g -XX:+AlwaysPreTouch -cp 'modules/nauset-cli/target/lib/*' -Dpayload_bytes="$0" \
         checks/gateway/LoadGenerator.java "$@" """
-    command = ["bash", "-c", script, payload_bytes, gateway.port, deployment.state_directory / "token", rate, WARMUP_SECONDS, *arguments]
+    token_file = deployment.state_directory / "token"
+    command = ["bash", "-c", script, payload_bytes, gateway.port, token_file, rate, WARMUP_SECONDS, *arguments]
     return list(map(json.loads, subprocess.check_output(list(map(str, command)), cwd=REPOSITORY_ROOT).splitlines()))
 
 
@@ -30,7 +31,9 @@ def measure_journal(journal: str, arguments: argparse.Namespace) -> None:
         wait_until("the gateway is ready", lambda: is_ready(gateway))
         # Gateways 0 and 4 belong to the same member, so they use the same validator.
         plain_config = deployment.cluster_directory / "gateways/4.toml"
-        http, plain = run_load(deployment, gateway, arguments.latency_rate, arguments.payload_bytes, arguments.seconds, plain_config)
+        http, plain = run_load(
+            deployment, gateway, arguments.latency_rate, arguments.payload_bytes, arguments.seconds, plain_config
+        )
         added_millis = {name: round(http[name] - plain[name], 1) for name in ("p50_millis", "p99_millis")}
         for name, result in {"http": http, "plain": plain, "added": added_millis}.items():
             print(journal, f"{name}_{arguments.latency_rate}", json.dumps(result), flush=True)

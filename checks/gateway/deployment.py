@@ -143,7 +143,8 @@ class Deployment(contextlib.ExitStack):
 
     def start_gateway(self, *options: str, gateway_index: int = 0) -> Server:
         port = self.allocate_port()
-        command: list[object] = [NAUSET, "gateway", "serve", "--config", self.cluster_directory / f"gateways/{gateway_index}.toml"]
+        config_file = self.cluster_directory / f"gateways/{gateway_index}.toml"
+        command: list[object] = [NAUSET, "gateway", "serve", "--config", config_file]
         command += ["--state-dir", self.state_directory, "--listen", f"127.0.0.1:{port}", *options]
         return self.start_server(port, command, signal.SIGKILL)
 

@@ -5,6 +5,7 @@ NAUSET_SOURCE_DIR names the source tree to measure, by default this one. Cases t
 """
 
 import argparse
+import functools
 import json
 import os
 import statistics
@@ -128,7 +129,7 @@ class Benchmark:
             start_seconds = time.monotonic()
             gateway.kill_process()
             gateway.start_process()
-            wait_until("a payment is final", lambda key=key: is_paid(key))
+            wait_until("a payment is final", functools.partial(is_paid, key))
             durations.append(time.monotonic() - start_seconds)
         self.print_result("gateway_restart", seconds=round(statistics.median(durations), 2))
 

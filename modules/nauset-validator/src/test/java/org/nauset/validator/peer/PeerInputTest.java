@@ -261,6 +261,25 @@ class PeerInputTest {
     }
 
     @Test
+    void pausedPeerIsNotReadAndOthersAre() throws Exception {
+        Node paused = cluster.startNode(1, findFreeAddress(), cluster.addresses);
+        Node other = cluster.startNode(2, findFreeAddress(), cluster.addresses);
+        TransportCluster.waitUntilLinked(server, 0, paused, 1);
+        TransportCluster.waitUntilLinked(server, 0, other, 2);
+
+        server.transport.pauseReading(1, TimeUnit.HOURS.toMillis(1));
+
+        // The pause begins when the connection's event loop gets to it.
+        long[] sentCount = {0};
+        waitUntil("200 unread messages", () -> {
+            paused.sendMessage(0, new RecoveryRequest(sentCount[0]));
+            other.sendMessage(0, new RecoveryRequest(sentCount[0]));
+            server.waitForMessage(2, new RecoveryRequest(sentCount[0]++));
+            return 2 * sentCount[0] - server.messages.size() >= 200;
+        });
+    }
+
+    @Test
     void floodingPeerIsThrottledAndOthersAreNot() throws Exception {
         Node honest = cluster.startNode(2, findFreeAddress(), cluster.addresses);
         TransportCluster.waitUntilLinked(server, 0, honest, 2);

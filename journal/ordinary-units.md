@@ -36,7 +36,8 @@ Each wait made the next units larger, and so heavier.
 |The median omits stopped creators|See above|
 |Twice the median is light even for a suspected creator, up to 80 KiB|Slow hosts are suspected, and so is every forker|
 |A delivered size lasts for tens of rounds, and ends a suspicion|It replaces the precedent, and keeps a flood's first units heavy|
-|A pacer of 20 MB/s and 8,000 signatures/s before the acknowledgement|Liars with f + 1 honest recipients had their quorum at once|
+|A pacer of 6 MB/s and 8,000 signatures/s before the acknowledgement|Liars with f + 1 honest recipients had their quorum at once|
+|After fetches by more than f / 3 validators, every unit above twice the median is paced|Slow rounds otherwise raise the median until a flood is light|
 |Credit for units that nearly all validators received directly|Without it, four honest validators with 24,000 signatures/s got a third of that|
 |A needed unit must have passed the own pacer, and no other may be expected|After 40 ms, a flood was needed whenever an honest host was late|
 |Attestations are kept down to the floor|A paced unit is ordered over 24 rounds late. Every validator then checked it while the rounds waited|
@@ -62,6 +63,19 @@ A star marks a run that was still getting worse, and whose slowest instructions 
 
 (a) The liars' links were unlimited.
 
+Those floods are bounded by their signatures. Floods of large envelopes to f + 1 validators, mostly from a modified liar:
+
+|Code|Full units of 30 KB envelopes|A third of that|`FLOOD`, which also requests units|
+|---|---|---|---|
+|A pacer of 20 MB/s|Under one round per second|Not run|3,432*|
+|6 MB/s|5 rounds per second, then 2|Not run|2,071|
+|And the rule for fetched creators|1,418|2,998|1,579|
+
+Unattested floods that stay near the median had 757 ms at about twice its envelopes, and 1,420 ms at six times. Without the pacing of rounds by unchecked signatures the first had 685 ms.
+A variant per peer had 778 ms and mixed lies 802 ms, against 749 ms before, so the simulator still does not show the hosts' regression under mixed lies.
+
+`m4-flood-to-3.json` on processes, on five shared cores, had a worst window of 1,951 ms with the pacer of 20 MB/s.
+
 ## Wrong guesses and failures
 
 - A round was taken for a serial path of sending, hashing and syncing on the slowest host. Those took 40 ms of 240.
@@ -73,6 +87,7 @@ A star marks a run that was still getting worse, and whose slowest instructions 
 
 ## Limits
 
-- Liars that stay within twice the median add as much as the honest load. A flood of few, large envelopes to f + 1 validators passes at 20 MB/s, which is too much for narrow links.
-- Liars that acknowledge nothing deny credit. An honest creator far above the median then shares the pacer with their flood.
+- Liars that stay within twice the median add as much as the honest load, which gave the 2,998 ms above.
+- The pacer's rate suits 1 Gbit/s. Seven simulated validators on 20 Mbit/s still stall under a flood to three, if the liars' own links are faster. A lower rate would starve a lone busy member.
+- Liars that acknowledge nothing, or report false fetches, deny credit. An honest creator far above the median then shares the pacer with their flood.
 - Liars can still fill a downlink with duplicates, up to each connection's rate limit.

@@ -178,7 +178,7 @@ public final class AcknowledgementHandler {
             updateImplicitAcknowledgers();
             sender.repeatItemsIfDue();
             // After a stall all units are larger, and the first ones arrive before the median shows that.
-            pacer.exemptUnits(state -> classifier.isNearOrdinary(state.size)
+            pacer.exemptUnits(state -> isUsual(state)
                     || state.getReference().round() < graph.getFloor()
                     || history.isOrdered(state.getReference()));
         }
@@ -221,9 +221,13 @@ public final class AcknowledgementHandler {
         return callbacks.getClusterHeight() > history.getHeight() + MAX_CURRENT_LAG_HEIGHTS;
     }
 
+    private boolean isUsual(UnitState state) {
+        return classifier.isUsual(state.getReference().creator(), state.size);
+    }
+
     private boolean isReleasable(UnitState state) {
         return !state.hasUnknownGateway
-                && (classifier.isNearOrdinary(state.size) || state.acknowledgers.get(context.getOwnIndex()))
+                && (isUsual(state) || state.acknowledgers.get(context.getOwnIndex()))
                 && classifier.isPlausible(state.getReference().creator(), state.size);
     }
 
@@ -261,12 +265,16 @@ public final class AcknowledgementHandler {
 
     private void addAcknowledger(UnitState state, int validator, boolean hasFetched) {
         if (state.addAcknowledger(validator, hasFetched)) {
+            if (hasFetched && state.fetchedCount == toleratedMissCount + 1) {
+                classifier.recordRelaying(state.getReference().creator());
+            }
             if (hasFetched && state.fetchedCount == committee.getFaultBound() + 1) {
                 classifier.recordWithholding(state.getReference().creator());
             }
             updateQuorum(state);
             if (state.isDelivered && !state.isConfirmed && countUnconfirmedCreators(state) <= toleratedMissCount) {
                 state.isConfirmed = true;
+                classifier.recordConfirmation(state.getReference().creator());
                 pacer.recordConfirmation(state);
             }
         }

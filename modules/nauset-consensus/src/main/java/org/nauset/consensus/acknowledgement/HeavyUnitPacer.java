@@ -13,8 +13,8 @@ import org.nauset.consensus.context.CoreContext;
  * acknowledged has cost no relay and overloaded nobody, so it lets that creator's next ones pass at once. See journal/ordinary-units.md.
  */
 final class HeavyUnitPacer {
-    /** A sixth of a link of 1 Gbit/s, and more than the standard load. */
-    private static final double BYTES_PER_MILLISECOND = 20_000;
+    /** Under half of the standard load. A relayed byte delays a round much more than a broadcast one. */
+    private static final double BYTES_PER_MILLISECOND = 6000;
     /** Under half of one core. */
     private static final double ENVELOPES_PER_MILLISECOND = 8;
     /** The unused rate of this time is kept. */

@@ -54,6 +54,10 @@ final class SizeBudget {
         return (double) size / Math.max(scale.referenceSize(), computeOrdinarySize(computeMedianSize(quorumRound)));
     }
 
+    boolean isOrdinary(int size, long quorumRound) {
+        return isSmall(size) || size <= computeOrdinarySize(computeMedianSize(quorumRound));
+    }
+
     /** Records an admitted unit. Returns true if size makes it heavy. */
     boolean recordUnit(int creatorIndex, int size, boolean isSuspected, long quorumRound) {
         Creator creator = creators[creatorIndex];
@@ -72,7 +76,7 @@ final class SizeBudget {
             return true;
         }
         return isSuspected
-                ? size <= computeOrdinarySize(computeMedianSize(quorumRound))
+                ? isOrdinary(size, quorumRound)
                 : size <= MAX_GROWTH_FACTOR * computeDeliveredSize(creators[creatorIndex], quorumRound)
                         || isNearOrdinary(size, quorumRound);
     }

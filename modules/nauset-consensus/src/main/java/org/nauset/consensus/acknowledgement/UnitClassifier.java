@@ -6,7 +6,7 @@ import org.nauset.protocol.genesis.Committee;
 
 /** Applies a {@link SizeBudget} to a unit's bytes and one to its envelopes, and tracks which creators withhold their units. */
 final class UnitClassifier {
-    /** A suspicion ends after this many rounds, or with the next delivered unit. */
+    /** Reports of fetches count for this many rounds, or until a unit of their creator needs none. */
     private static final int SUSPICION_ROUNDS = 256;
 
     /** What makes a unit heavy. */
@@ -16,10 +16,13 @@ final class UnitClassifier {
     private final SizeBudget bytes;
     private final SizeBudget envelopes;
     private final long[] suspicionEndRounds;
+    /** Until this round, a creator counts as one whose units need relays. */
+    private final long[] relayedEndRounds;
 
     UnitClassifier(Committee committee, UnitGraph graph) {
         this.graph = graph;
         suspicionEndRounds = new long[committee.getValidatorCount()];
+        relayedEndRounds = new long[committee.getValidatorCount()];
         bytes = new SizeBudget(committee, SizeScale.createForBytes(committee));
         envelopes = new SizeBudget(committee, SizeScale.createForEnvelopes(committee));
     }
@@ -42,10 +45,8 @@ final class UnitClassifier {
 
     /** Call once for each admitted unit. */
     Excess recordUnit(int creator, UnitSize size) {
-        long quorumRound = graph.getQuorumRound();
         return new Excess(
-                bytes.recordUnit(creator, size.payloadBytes(), isSuspected(creator), quorumRound),
-                envelopes.recordUnit(creator, size.envelopeCount(), isSuspected(creator), quorumRound));
+                recordSize(bytes, creator, size.payloadBytes()), recordSize(envelopes, creator, size.envelopeCount()));
     }
 
     /** True if, by the present sizes, at most the budget keeps such a unit from being light. */
@@ -56,10 +57,19 @@ final class UnitClassifier {
                 && envelopes.isPlausible(creator, size.envelopeCount(), isSuspected, quorumRound);
     }
 
-    /** True if, by the present sizes, such a unit is plausible for any creator that is not suspected. */
-    boolean isNearOrdinary(UnitSize size) {
-        return bytes.isNearOrdinary(size.payloadBytes(), graph.getQuorumRound())
-                && envelopes.isNearOrdinary(size.envelopeCount(), graph.getQuorumRound());
+    /** True if, by the present sizes, such a unit is too close to the median to be paced. */
+    boolean isUsual(int creator, UnitSize size) {
+        return isUsual(bytes, creator, size.payloadBytes()) && isUsual(envelopes, creator, size.envelopeCount());
+    }
+
+    /** More than a few validators have fetched one unit of creator. Liars can claim that, so it affects no ordinary unit. */
+    void recordRelaying(int creator) {
+        relayedEndRounds[creator] = graph.getQuorumRound() + SUSPICION_ROUNDS;
+    }
+
+    /** Nearly all validators have received one unit from creator itself. */
+    void recordConfirmation(int creator) {
+        relayedEndRounds[creator] = 0;
     }
 
     /** Nearly a quorum has received such a unit from creator itself. */
@@ -80,6 +90,22 @@ final class UnitClassifier {
         return (int) IntStream.range(0, suspicionEndRounds.length)
                 .filter(this::isSuspected)
                 .count();
+    }
+
+    /** Slow rounds raise the median. A relayed flood that then became light would keep them slow. */
+    private boolean recordSize(SizeBudget budget, int creator, int size) {
+        return budget.recordUnit(creator, size, isSuspected(creator), graph.getQuorumRound())
+                || (isRelayed(creator) && !budget.isOrdinary(size, graph.getQuorumRound()));
+    }
+
+    private boolean isUsual(SizeBudget budget, int creator, int size) {
+        return isRelayed(creator)
+                ? budget.isOrdinary(size, graph.getQuorumRound())
+                : budget.isNearOrdinary(size, graph.getQuorumRound());
+    }
+
+    private boolean isRelayed(int creator) {
+        return graph.getQuorumRound() < relayedEndRounds[creator];
     }
 
     private boolean isSuspected(int creator) {

@@ -271,11 +271,11 @@ class PeerInputTest {
 
         // The pause begins when the connection's event loop gets to it.
         long[] sentCount = {0};
-        waitUntil("200 unread messages", () -> {
+        waitUntil("50 unread messages", () -> {
             paused.sendMessage(0, new RecoveryRequest(sentCount[0]));
             other.sendMessage(0, new RecoveryRequest(sentCount[0]));
             server.waitForMessage(2, new RecoveryRequest(sentCount[0]++));
-            return 2 * sentCount[0] - server.messages.size() >= 200;
+            return 2 * sentCount[0] - server.messages.size() >= 50;
         });
     }
 

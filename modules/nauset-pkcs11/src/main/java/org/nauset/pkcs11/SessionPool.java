@@ -1,5 +1,7 @@
 package org.nauset.pkcs11;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.ForkJoinPool;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +23,9 @@ final class SessionPool {
             TimeUnit.MILLISECONDS.toNanos(KeyUnavailableException.RETRY_DELAY_MILLIS / 2);
 
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** PKCS#11 cannot cancel a call. */
+    private static final long SILENCE_SECONDS = 5;
 
     private record IdleSession(Session session, long restartCount) {}
 
@@ -48,6 +53,18 @@ final class SessionPool {
      * have had its effect, so operation must be idempotent.
      */
     <T> T runOperation(Function<Session, T> operation) {
+        Future<?> warning = ForkJoinPool.commonPool().schedule(
+                () -> LOGGER.warn("The HSM {} has not answered within timeoutSeconds={}; the call waits for its library's timeout", token, SILENCE_SECONDS),
+                SILENCE_SECONDS,
+                TimeUnit.SECONDS);
+        try {
+            return runOrRecover(operation);
+        } finally {
+            warning.cancel(false);
+        }
+    }
+
+    private <T> T runOrRecover(Function<Session, T> operation) {
         if (lastFailure == null) {
             try {
                 return runInSession(operation);

@@ -47,11 +47,11 @@ final class Template {
         return new Template(CKO_SECRET_KEY, CKK_AES, uri);
     }
 
-    /** The key needs a login, and cannot be exported. */
+    /** The key needs a login, cannot be exported, and imports no other key. */
     Template protectKey() {
         return setFlag(Attribute.PRIVATE, true)
                 .setFlag(Attribute.SENSITIVE, true)
-                .setFlag(Attribute.EXTRACTABLE, false);
+                .setFlag(Attribute.UNWRAP, false).setFlag(Attribute.EXTRACTABLE, false);
     }
 
     Template setFlag(Attribute attribute, boolean value) {

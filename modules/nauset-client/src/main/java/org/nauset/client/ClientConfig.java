@@ -75,8 +75,7 @@ public record ClientConfig(
     }
 
     private static ClientConfig read(ConfigFile file, boolean prefersBatches) {
-        int defaultEnvelopeInstructions =
-                prefersBatches || file.hasKey("key_uri") ? ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS : 1;
+        int defaultEnvelopeInstructions = prefersBatches ? ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS : 1;
         Path genesisFile = file.getPath("genesis_file");
         return new ClientConfig(
                 genesisFile,

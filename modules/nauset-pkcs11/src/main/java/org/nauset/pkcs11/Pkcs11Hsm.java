@@ -74,7 +74,7 @@ public final class Pkcs11Hsm implements Hsm {
                             .setBytes(Attribute.ID, drawBytes(KEY_ID_BYTES))
                             .setNumber(Attribute.VALUE_LEN, AES_KEY_BYTES)
                             .setFlag(Attribute.WRAP, false)
-.setFlag(Attribute.ENCRYPT, true)
+                            .setFlag(Attribute.ENCRYPT, true)
                             .setFlag(Attribute.DECRYPT, true)));
             byte[] nonce = drawBytes(NONCE_BYTES);
             byte[] ciphertext = session.encryptBytes(key, nonce, associatedData, secret);
@@ -180,7 +180,10 @@ public final class Pkcs11Hsm implements Hsm {
     }
 
     private static Template createPrivateTemplate(KeyUri uri) {
-        return Template.selectPrivateKey(uri).protectKey().setFlag(Attribute.DECRYPT, false).setFlag(Attribute.SIGN, true);
+        return Template.selectPrivateKey(uri)
+                .protectKey()
+                .setFlag(Attribute.DECRYPT, false)
+                .setFlag(Attribute.SIGN, true);
     }
 
     private byte[] drawBytes(int count) {

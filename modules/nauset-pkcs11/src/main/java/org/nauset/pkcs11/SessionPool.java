@@ -1,11 +1,11 @@
 package org.nauset.pkcs11;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.ForkJoinPool;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +53,14 @@ final class SessionPool {
      * have had its effect, so operation must be idempotent.
      */
     <T> T runOperation(Function<Session, T> operation) {
-        Future<?> warning = ForkJoinPool.commonPool().schedule(
-                () -> LOGGER.warn("The HSM {} has not answered within timeoutSeconds={}; the call waits for its library's timeout", token, SILENCE_SECONDS),
-                SILENCE_SECONDS,
-                TimeUnit.SECONDS);
+        Future<?> warning = ForkJoinPool.commonPool()
+                .schedule(
+                        () -> LOGGER.warn(
+                                "The HSM {} has not answered within timeoutSeconds={}; the call waits for its library's timeout",
+                                token,
+                                SILENCE_SECONDS),
+                        SILENCE_SECONDS,
+                        TimeUnit.SECONDS);
         try {
             return runOrRecover(operation);
         } finally {

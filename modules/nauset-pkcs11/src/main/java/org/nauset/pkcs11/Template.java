@@ -51,7 +51,8 @@ final class Template {
     Template protectKey() {
         return setFlag(Attribute.PRIVATE, true)
                 .setFlag(Attribute.SENSITIVE, true)
-                .setFlag(Attribute.UNWRAP, false).setFlag(Attribute.EXTRACTABLE, false);
+                .setFlag(Attribute.UNWRAP, false)
+                .setFlag(Attribute.EXTRACTABLE, false);
     }
 
     Template setFlag(Attribute attribute, boolean value) {

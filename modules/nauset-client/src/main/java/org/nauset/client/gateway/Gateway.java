@@ -73,7 +73,7 @@ public final class Gateway implements AutoCloseable {
             Consumer<Receipt> receiptListener) {
         return open(
                 createPorts(context, credentials),
-                settings,
+                settings.adaptToKey(credentials.getKey()),
                 start,
                 receiptListener,
                 new InstructionSealer(context, credentials));

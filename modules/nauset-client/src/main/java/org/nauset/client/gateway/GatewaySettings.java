@@ -1,6 +1,7 @@
 package org.nauset.client.gateway;
 
 import org.nauset.client.ClientConfig;
+import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.genesis.ProtocolParameters;
 
 /**
@@ -9,7 +10,8 @@ import org.nauset.protocol.genesis.ProtocolParameters;
  *     earlier one. See journal/design-review.md.
  * @param maxEnvelopeInstructions how many instructions may share an envelope and its signature. Only those that are sent
  *     together do, so it adds no wait. It is 1 because an envelope is resent whole, also where a failover's window is
- *     smaller. Raise it if signing limits a gateway's rate. See journal/interfaces.md.
+ *     smaller. Raise it if signing limits a gateway's rate. For a remote key, 1 means the maximum. See
+ *     journal/interfaces.md.
  * @param maxInFlightInstructions the upper bound of the adaptive in-flight limit
  */
 public record GatewaySettings(boolean isOrdered, int maxEnvelopeInstructions, int maxInFlightInstructions) {
@@ -35,6 +37,13 @@ public record GatewaySettings(boolean isOrdered, int maxEnvelopeInstructions, in
 
     public GatewaySettings withMaxInFlightInstructions(int count) {
         return new GatewaySettings(isOrdered, maxEnvelopeInstructions, count);
+    }
+
+    /** A remote key is too slow for one signature per instruction. */
+    GatewaySettings adaptToKey(SigningKey key) {
+        return key.isRemote() && maxEnvelopeInstructions == 1
+                ? withMaxEnvelopeInstructions(ProtocolParameters.MAX_ENVELOPE_INSTRUCTIONS)
+                : this;
     }
 
     private static void checkCount(String name, int count, int maxCount) {

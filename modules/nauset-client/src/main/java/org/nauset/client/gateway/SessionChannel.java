@@ -63,7 +63,11 @@ public final class SessionChannel implements AutoCloseable {
             GatewaySettings settings,
             long fromOrdinal,
             Listener listener) {
-        return open(Gateway.createPorts(context, credentials), settings, fromOrdinal, listener);
+        return open(
+                Gateway.createPorts(context, credentials),
+                settings.adaptToKey(credentials.getKey()),
+                fromOrdinal,
+                listener);
     }
 
     /** Runs a channel in a simulation. Like the internal packages, this method may change in any release. */

@@ -11,8 +11,10 @@ import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.crypto.BlsKeys;
+import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SharePair;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -59,6 +61,14 @@ record CredentialFiles(
 
     /** @param importedProofs verified, in ascending order of epoch */
     ValidatorCredentials loadCredentials(Genesis genesis, int validatorIndex, List<EpochProof> importedProofs) {
+        try {
+            return readCredentials(genesis, validatorIndex, importedProofs);
+        } catch (KeyUnavailableException | SecretStoreException exception) {
+            throw new ConfigException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+
+    private ValidatorCredentials readCredentials(Genesis genesis, int validatorIndex, List<EpochProof> importedProofs) {
         SecretWrapper wrapper = SecretWrapper.createForValidator(
                 keyUri, genesis.computeSigningContext().clusterId().toBytes(), validatorIndex);
         WrappingSecretStore store = new WrappingSecretStore(epochKeyDirectory, wrapper);

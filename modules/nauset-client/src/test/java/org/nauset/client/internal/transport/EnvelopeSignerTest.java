@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +24,7 @@ import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
+import org.nauset.client.gateway.Submission;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.KeyUnavailableException;
@@ -108,6 +110,7 @@ class EnvelopeSignerTest {
     @Test
     void callsARemoteKeyOffTheEventLoopAndOutlastsItsOutages() throws InterruptedException {
         AtomicBoolean isOffline = new AtomicBoolean(true);
+        AtomicInteger signatureCount = new AtomicInteger();
         Semaphore failures = new Semaphore(0);
         Set<String> threadNames = ConcurrentHashMap.newKeySet();
         SigningKey key = new SigningKey() {
@@ -118,6 +121,7 @@ class EnvelopeSignerTest {
                     failures.release();
                     throw new KeyUnavailableException("the HSM is offline", null);
                 }
+                signatureCount.incrementAndGet();
                 return credentials.getKey().sign(message);
             }
 
@@ -146,13 +150,15 @@ class EnvelopeSignerTest {
 
             isOffline.set(true);
             failures.drainPermits();
-            var outcomes = FakeCluster.submitPayloads(gateway, 1, 1);
+            List<Submission> submissions = new ArrayList<>(FakeCluster.submitPayloads(gateway, 1, 1));
             assertThat(failures.tryAcquire(3, FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
                     .isTrue();
             assertThat(client.findReceipt(0)).isPresent();
+            submissions.addAll(FakeCluster.submitPayloads(gateway, 2, 2000));
             isOffline.set(false);
 
-            FakeCluster.assertAllFinal(outcomes);
+            FakeCluster.assertAllFinal(submissions);
+            assertThat(signatureCount).hasValueLessThan(1000);
         }
         assertThat(threadNames).allMatch(name -> name.startsWith("nauset-client-signer"));
         assertThatThrownBy(() -> remote.deriveRequestSecret(Digest.ZERO)).hasMessageContaining("request_secret_file");

@@ -67,6 +67,8 @@ public final class AcknowledgementHandler {
     private final HeavyUnitPacer pacer;
     private final NeededUnits neededUnits;
     private final SenderWindows windows;
+    /** The validators that are connected, and so not muted, and have not stopped. */
+    private final BitSet activeValidators = new BitSet();
     /** The connected peers that cannot send acknowledgements, and so count as acknowledging every unit. */
     private BitSet implicitAcknowledgers = new BitSet();
 
@@ -176,6 +178,7 @@ public final class AcknowledgementHandler {
         if (context.getNowMillis() >= nextPollMillis) {
             nextPollMillis = context.getNowMillis() + POLL_INTERVAL_MILLIS;
             updateImplicitAcknowledgers();
+            updateActiveValidators();
             sender.repeatItemsIfDue();
             // After a stall all units are larger, and the first ones arrive before the median shows that.
             pacer.exemptUnits(state -> isUsual(state)
@@ -272,7 +275,7 @@ public final class AcknowledgementHandler {
                 classifier.recordWithholding(state.getReference().creator());
             }
             updateQuorum(state);
-            if (state.isDelivered && !state.isConfirmed && countUnconfirmedCreators(state) <= toleratedMissCount) {
+            if (state.isDelivered && !state.isConfirmed && hasConfirmations(state)) {
                 state.isConfirmed = true;
                 classifier.recordConfirmation(state.getReference().creator());
                 pacer.recordConfirmation(state);
@@ -280,17 +283,22 @@ public final class AcknowledgementHandler {
         }
     }
 
-    /** The validators that have not acknowledged a copy from the unit's creator, other than those that have stopped. */
-    private int countUnconfirmedCreators(UnitState state) {
-        int count = state.fetchedCount;
+    /** True if nearly all active validators have acknowledged a copy from the unit's creator. */
+    private boolean hasConfirmations(UnitState state) {
+        BitSet missingValidators = (BitSet) activeValidators.clone();
+        missingValidators.andNot(state.acknowledgers);
+        missingValidators.andNot(implicitAcknowledgers);
+        return missingValidators.cardinality() + state.fetchedCount <= toleratedMissCount;
+    }
+
+    private void updateActiveValidators() {
         for (int validator = 0; validator < committee.getValidatorCount(); validator++) {
-            if (!state.acknowledgers.get(validator)
-                    && !implicitAcknowledgers.get(validator)
-                    && graph.getNewestRound(validator) + MAX_STOPPED_LAG_ROUNDS >= graph.getQuorumRound()) {
-                count++;
-            }
+            activeValidators.set(
+                    validator,
+                    graph.getNewestRound(validator) + MAX_STOPPED_LAG_ROUNDS >= graph.getQuorumRound()
+                            && (validator == context.getOwnIndex()
+                                    || context.ports().network().getSendCapacityBytes(validator) > 0));
         }
-        return count;
     }
 
     private void updateQuorum(UnitState state) {

@@ -299,7 +299,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     /**
-     * Explains a delay: the newest refusal since the last receipt, or else the newest connection failure, which is one validator's
+     * Explains a delay: the outage of a remote key; or else the newest refusal since the last receipt, or else the newest connection failure, which is one validator's
      * claim; or else, in protocol version 3, that no validator has proved a new block. Null if there is none of these.
      */
     public @Nullable ClientException getLastError() {

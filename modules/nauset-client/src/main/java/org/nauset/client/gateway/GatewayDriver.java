@@ -503,7 +503,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         boolean isStalled = waitedMillis >= STALL_REPORT_MILLIS && nowMillis - stallReportMillis >= STALL_REPORT_MILLIS;
         if (isStalled) {
             stallReportMillis = nowMillis;
-            LOGGER.warn("gatewayId={} has waited {} ms for a validator: {}", gatewayId, waitedMillis, router);
+            LOGGER.warn("gatewayId={} has waited {} ms for a receipt: {}", gatewayId, waitedMillis, router);
         }
         if (hintedOpenSequence >= 0) {
             isSampling = true;

@@ -1,6 +1,7 @@
 package org.nauset.client.internal.routing;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,8 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
 import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.ErrorCode;
 
 /** Signs the envelopes of the links' requests, which credit covers by then, and sends the requests in their order. */
 final class RequestSender {
@@ -33,6 +37,7 @@ final class RequestSender {
 
     private boolean wasSigningSlow;
     private boolean isRetryScheduled;
+    private @Nullable ClientException keyError;
 
     /** @param eventHandler must cause a call of {@link #sendSignedRequests} */
     RequestSender(GatewayPorts ports, Runnable eventHandler) {
@@ -58,10 +63,20 @@ final class RequestSender {
                 && (wasSigningSlow || nowMillis - requests.element().startMillis() >= FlowParameters.SIGNING_MILLIS);
     }
 
+    /** Why the key is unavailable, or null. */
+    @Nullable
+    ClientException getKeyError() {
+        return keyError;
+    }
+
     /** @throws java.util.concurrent.CompletionException if the key has failed for good */
     void sendSignedRequests(long nowMillis) {
         while (!requests.isEmpty() && requests.element().signingResult().isDone()) {
-            if (isKeyUnavailable(requests.element())) {
+            Throwable outage = findKeyOutage(requests.element());
+            keyError = outage == null
+                    ? null
+                    : new ClientException(ErrorCode.UNAVAILABLE, String.valueOf(outage.getMessage()));
+            if (outage != null) {
                 scheduleRetry();
                 return;
             }
@@ -96,12 +111,14 @@ final class RequestSender {
         return result;
     }
 
-    private static boolean isKeyUnavailable(UnsentRequest unsent) {
-        return unsent.signingResult().isCompletedExceptionally()
-                && unsent.signingResult()
-                        .handle((signed, failure) -> Throwables.getCausalChain(failure).stream()
-                                .anyMatch(KeyUnavailableException.class::isInstance))
-                        .join();
+    private static @Nullable Throwable findKeyOutage(UnsentRequest unsent) {
+        if (!unsent.signingResult().isCompletedExceptionally()) {
+            return null;
+        }
+        Throwable failure =
+                unsent.signingResult().handle((signed, cause) -> cause).join();
+        return Iterables.getFirst(
+                Iterables.filter(Throwables.getCausalChain(failure), KeyUnavailableException.class), null);
     }
 
     /** The envelopes are signed unchanged, so a signature that was lost on its way from the key differs from none that is sent. */
@@ -115,7 +132,7 @@ final class RequestSender {
             for (int count = requests.size(); count > 0; count--) {
                 UnsentRequest unsent = requests.remove();
                 requests.add(
-                        isKeyUnavailable(unsent)
+                        findKeyOutage(unsent) != null
                                 ? unsent.withResult(signEnvelopes(unsent.unsignedEnvelopes()))
                                 : unsent);
             }

@@ -318,6 +318,9 @@ public final class Router {
     }
 
     private @Nullable ClientException findLastError() {
+        if (sender.getKeyError() != null) {
+            return sender.getKeyError();
+        }
         ClientException error = lastRejection != null ? lastRejection : lastFailure;
         return error == null
                         && historyCheck != null

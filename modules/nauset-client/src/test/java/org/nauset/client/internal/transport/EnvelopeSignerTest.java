@@ -154,6 +154,7 @@ class EnvelopeSignerTest {
             assertThat(failures.tryAcquire(3, FakeCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
                     .isTrue();
             assertThat(client.findReceipt(0)).isPresent();
+            assertThat(gateway.getLastError()).hasMessageContaining("the HSM is offline");
             submissions.addAll(FakeCluster.submitPayloads(gateway, 2, 2000));
             isOffline.set(false);
 

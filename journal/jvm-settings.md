@@ -47,7 +47,7 @@ hosts at 128,000/s, the median validator's highest figure fell from 595 to 196 M
 **Not enough in overload.** At three times capacity, three slow validators of 64 that lagged still reached 2.3 to 3.2 GB. Two of them then fell
 in one step to 334 and 347 MB; the third stayed near 2 GB, and whether that was garbage is unknown. A validator therefore now runs a full
 collection when more than 1 GiB remains after a young one. That is the pause which G1 would reach anyway, without first touching 2 GB of
-new pages, and it makes the figure exact where the bound is inconclusive. Larger regions, so that 2 MiB replies are not humongous, came [later](flooding.md#the-onset).
+new pages, and it makes the figure exact where the bound is inconclusive. That collection was [later deleted](entry-runs.md#the-forced-collection). Larger regions, so that 2 MiB replies are not humongous, came [later](flooding.md#the-onset).
 
 ## Compiling without uncommon traps
 

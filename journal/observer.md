@@ -47,3 +47,19 @@ Two defects appeared only on real processes, with four validators on two busy co
 |---|---|---|
 | A returned first site signs nothing, but it and the standby replace each other's connections for ever. A recovering validator now redials ever later after a short-lived connection | 44 reconnections per peer and minute; the standby over three rounds behind in 39 of 120 samples | 4; none of 120. One run each |
 | The promoted JVM froze 3 s after its start. `HeapPreToucher` starts then, took `SCHED_IDLE` and loaded the management classes, and safepoints wait for a thread that runs Java code. The cause is inferred from the time and the code | One freeze of 20 s | It lowers its priority after that; not seen again |
+
+## Measured, and tried by hand
+
+[The manual](../docs/observer.md#measurements) has the figures at 40,000/s. The threads that serve the observer took 0.04 to 0.05 cores of all four validators together. Their total
+rose by 0.08 to 0.21 cores, which includes TLS; but the phase without an observer came last, with the most compiled code, so that overstates it.
+On two saturated cores without the start-up cache, a promotion took 9.7 to 14.0 s in five runs, and 27 s or more in the run with the freeze.
+
+| Case | Result |
+|---|---|
+| Two standbys of one member, forced while the first site signs | Neither signed. After the first site was killed, one signed 33 s later: yielding delays the redial of a process that its peers cannot dial |
+| All three restarted at once | One signed after 17 s, and nothing forked |
+| A change that adds a member, replaces a key and removes a member; then one that the observer missed | It followed both, through a proxy, and a standby with the replaced key was promoted |
+| The role file deleted under a promoted validator | `demote` wrongly reported an observer. The validator now writes the file again |
+| A second validator killed after a promotion, without moving the client address | Ordering continued, but `submit` stopped: its claim needs a quorum at the announced addresses |
+
+Not measured: 64 validators, wide-area links, many observers at one validator, and an observer that starts far behind under load.

@@ -54,6 +54,10 @@ def run_scenario(deployment: ObserverDeployment, rate_per_second: int) -> float:
         run_nauset("observer", "promote", "--config", config_file)
         deployment.check_same_entries(0, int(read_metric(standby, "next_position")), 100)
 
+        role_file = deployment.get_observer_file(0, "state/role")
+        role_file.unlink()
+        wait_until("the validator restores its role", role_file.exists)
+
         print("the first site resumes", flush=True)
         first_site.process.send_signal(signal.SIGCONT)
         time.sleep(COEXISTENCE_SECONDS)

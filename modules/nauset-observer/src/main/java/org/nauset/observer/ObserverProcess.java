@@ -1,5 +1,6 @@
 package org.nauset.observer;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,8 @@ public final class ObserverProcess {
     /** What the latest promotion has loaded. */
     private @Nullable Standby standby;
 
-    private boolean isStateUnreadable;
+    /** One per minute. */
+    private final RateLimiter warningLimiter = RateLimiter.create(1.0 / 60);
 
     private ObserverProcess(ObserverConfig config, BooleanSupplier isStopRequested) {
         this.config = config;
@@ -91,7 +93,7 @@ public final class ObserverProcess {
         try (Validator validator = Validator.startPromoted(
                 loaded.validator(),
                 config.reader().readCredentials(CallerRole.READER).getKey())) {
-            waitUntil(validator, () -> pollState() == PromotionState.DEMOTING);
+            waitUntil(validator, this::isDemotionRequested);
         }
     }
 
@@ -106,6 +108,19 @@ public final class ObserverProcess {
             standby = Standby.load(config);
             changeState(PromotionState.VALIDATOR);
         }
+    }
+
+    /** Also restores a state that was deleted, because the commands and the next start rely on it. */
+    private boolean isDemotionRequested() {
+        PromotionState state = pollState();
+        if (state == PromotionState.OBSERVER || state == PromotionState.PROMOTING) {
+            try {
+                changeState(PromotionState.VALIDATOR);
+            } catch (ConfigException exception) {
+                warnOfStateFailure(exception);
+            }
+        }
+        return state == PromotionState.DEMOTING;
     }
 
     /** Returns true once a promotion has loaded its validator. */
@@ -134,15 +149,16 @@ public final class ObserverProcess {
     /** Returns null if the file is unreadable, which must not stop a running node. */
     private @Nullable PromotionState pollState() {
         try {
-            PromotionState state = readState();
-            isStateUnreadable = false;
-            return state;
+            return readState();
         } catch (ConfigException exception) {
-            if (!isStateUnreadable) {
-                isStateUnreadable = true;
-                LOGGER.warn("This process keeps its role, but could not restart: {}", exception.getMessage());
-            }
+            warnOfStateFailure(exception);
             return null;
+        }
+    }
+
+    private void warnOfStateFailure(ConfigException exception) {
+        if (warningLimiter.tryAcquire()) {
+            LOGGER.warn("This process keeps its role, but could not restart: {}", exception.getMessage());
         }
     }
 

@@ -12,9 +12,9 @@ import org.nauset.protocol.file.TextFiles;
  *
  * <pre>
  * OBSERVER  -> PROMOTING  the promote command
- * PROMOTING -> OBSERVER   the process, if it cannot load the validator; or the demote command
+ * PROMOTING -> OBSERVER   the process, if it cannot load the validator
  * PROMOTING -> VALIDATOR  the process, once it has run as an observer, whose store has no signing record
- * VALIDATOR -> DEMOTING   the demote command
+ * VALIDATOR -> DEMOTING   the demote command, also from PROMOTING
  * DEMOTING  -> OBSERVER   the process, once it has erased the signing record
  * </pre>
  */

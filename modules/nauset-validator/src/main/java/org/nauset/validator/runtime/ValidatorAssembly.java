@@ -30,6 +30,7 @@ import org.nauset.validator.api.ApiContext;
 import org.nauset.validator.api.ApiServer;
 import org.nauset.validator.api.ClientDirectory;
 import org.nauset.validator.api.EntryOwners;
+import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.config.FileSigningWitness;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
@@ -138,7 +139,7 @@ final class ValidatorAssembly {
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
         warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
-        transport.setYieldCondition(() -> publisher.getStatus().core().phase() == CoreStatus.Phase.RECOVERING);
+        transport.setYieldCondition(() -> isPossiblyReplaced(publisher.getStatus()));
         transport.start();
         node.listenForClients(server, config.network().clientListenAddress());
         EpochMetrics.register(
@@ -162,6 +163,12 @@ final class ValidatorAssembly {
                         TlsIdentity.generate(signingContext, Member.OBSERVER_INDEX, observerKey)
                                 .createKeyManager(),
                         TlsIdentity.getServerName(Member.OBSERVER_INDEX));
+    }
+
+    /** A process whose keys another one has taken over recovers, or lacks the shares that the other has received since. */
+    private static boolean isPossiblyReplaced(ServiceStatus status) {
+        return status.core().phase() == CoreStatus.Phase.RECOVERING
+                || status.epoch().role() == EpochStatus.Role.OBSERVING;
     }
 
     private PeerTransport createTransport() {

@@ -79,6 +79,9 @@ public final class ValidatorCommand {
             @Option(names = "--output", required = true, paramLabel = "FILE", description = "The new PEM file.")
                     Path outputFile) {
         ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
+        if (config.credentials().wrapper().uri() != null) {
+            throw new CommandException("with key_uri, the validator generates a new TLS identity at each start");
+        }
         TlsIdentity.generate(
                         config.genesis().computeSigningContext(),
                         config.validatorIndex(),

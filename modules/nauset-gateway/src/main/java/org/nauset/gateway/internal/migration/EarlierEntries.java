@@ -109,11 +109,14 @@ public final class EarlierEntries implements EarlierRecords {
 
     @Override
     public void confirmKeys(List<Query> submissions) throws JournalException {
-        deferredConfirmations.addAll(submissions);
-        if (openSequences.getTotals().rowCount() == 0) {
-            unconfirmedKeys.removeKeys(deferredConfirmations);
-            deferredConfirmations.clear();
+        if (openSequences.getTotals().rowCount() > 0) {
+            deferredConfirmations.addAll(submissions);
+            return;
         }
+        // Adding the submissions to the set would hash every payload.
+        unconfirmedKeys.removeKeys(deferredConfirmations);
+        deferredConfirmations.clear();
+        unconfirmedKeys.removeKeys(submissions);
     }
 
     @Override

@@ -50,6 +50,14 @@ public final class ByteReader {
         return isEqual;
     }
 
+    /** Returns true, and consumes the next bytes, if they equal expected. */
+    public boolean consumeBytesIfEqual(Bytes expected) {
+        boolean isEqual = getRemainingBytes() >= expected.getLength()
+                && input.slice(position, expected.getLength()).equals(expected);
+        position += isEqual ? expected.getLength() : 0;
+        return isEqual;
+    }
+
     public boolean readBoolean() {
         return MalformedException.checkRange("boolean", readUnsignedByte(), 0, 1) == 1;
     }

@@ -1,5 +1,6 @@
 package org.nauset.storage.log;
 
+import org.nauset.protocol.block.PayloadRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -203,15 +204,17 @@ public final class BlockRecords {
                 : EpochRules.createImplied(cursor.getParameters());
         BlockHeader header = checkpoint.header();
         MalformedException.checkRange("height", header.height(), row.height(), row.height());
-        List<Entry> entries = new ArrayList<>(Math.min(header.entryCount(), reader.getRemainingBytes()));
+        List<EntryRun> runs = new ArrayList<>();
+        int entryCount = 0;
         if (record.getType() == RecordType.WHOLE_BLOCK) {
             for (long position = header.firstPosition(); position < header.getEndPosition(); position++) {
                 long location = record.getEndLocation() - Integer.BYTES - reader.getRemainingBytes();
                 Entry entry = Entry.read(reader, position);
                 if (locators != null) {
-                    locators[entries.size()] = new EntryLocator.Whole(location, entry.getEncodedBytes());
+                    locators[entryCount] = new EntryLocator.Whole(location, entry.getEncodedBytes());
                 }
-                entries.add(entry);
+                runs.add(entry);
+                entryCount++;
             }
         }
         Map<Long, StoredRecord> unitRecords = new HashMap<>();
@@ -224,21 +227,24 @@ public final class BlockRecords {
             int instructionIndex = 0;
             for (Envelope envelope :
                     UnitPayload.parseEnvelopes(unit.payload(), rules.parameters(), rules.protocolVersion())) {
-                for (int payloadIndex = 0; payloadIndex < envelope.getPayloads().size(); payloadIndex++) {
-                    if (source.includedInstructions().get(instructionIndex++)) {
-                        Entry entry = readBuiltEntry(reader, header, entries.size(), envelope, payloadIndex);
-                        if (locators != null
-                                && !entry.attributes().getRecipients().isEmpty()) {
-                            locators[entries.size()] = locateBuiltEntry(unitRecord, envelope, payloadIndex, entry);
-                        }
-                        entries.add(entry);
+                int nextIndex = source.includedInstructions().nextSetBit(instructionIndex);
+                while (nextIndex >= 0 && nextIndex < instructionIndex + envelope.getPayloadCount()) {
+                    int payloadIndex = nextIndex - instructionIndex;
+                    boolean needsLocator = locators != null && envelope.hasRecipients();
+                    int maxCount = needsLocator ? 1 : source.includedInstructions().nextClearBit(nextIndex) - nextIndex;
+                    EntryRun run = readBuiltRun(reader, header, entryCount, envelope, payloadIndex, maxCount);
+                    if (locators != null && !run.getAttributes(0).getRecipients().isEmpty()) {
+                        locators[entryCount] = locateBuiltEntry(unitRecord, envelope, payloadIndex, run.getEntry(0));
                     }
+                    runs.add(run);
+                    entryCount += run.getEntryCount();
+                    nextIndex = source.includedInstructions().nextSetBit(nextIndex + run.getEntryCount());
                 }
+                instructionIndex += envelope.getPayloadCount();
             }
         }
-        MalformedException.checkRange("entryCount", entries.size(), header.entryCount(), header.entryCount());
-        return new BlockContent(
-                checkpoint, batch.units(), batch.records(), inboxLengths, Collections.unmodifiableList(entries));
+        MalformedException.checkRange("entryCount", entryCount, header.entryCount(), header.entryCount());
+        return new BlockContent(checkpoint, batch.units(), batch.records(), inboxLengths, new EntryList(runs));
     }
 
     /** Reads in this order let the kernel read ahead in a segment that has left the page cache. */
@@ -270,6 +276,31 @@ public final class BlockRecords {
         if (run.kind() == EntryKind.OPEN_SESSION) {
             Objects.requireNonNull(run.getAttributes(0).getSessionStart()).write(writer);
         }
+    }
+
+    /** Reads up to maxCount entries of envelope. Those of one run have equal fields in the record. */
+    private static EntryRun readBuiltRun(
+            ByteReader reader, BlockHeader header, int entryIndex, Envelope envelope, int payloadIndex, int maxCount) {
+        int startPosition = reader.getPosition();
+        Entry first = readBuiltEntry(reader, header, entryIndex, envelope, payloadIndex);
+        Bytes fields = reader.getBytesSince(startPosition);
+        int entryCount = 1;
+        while (entryCount < Math.min(maxCount, envelope.getPayloadCount() - payloadIndex)
+                && first.kind() == envelope.getKind()
+                && !envelope.isExpired(payloadIndex + entryCount, header.timestampMillis())
+                && reader.consumeBytesIfEqual(fields)) {
+            entryCount++;
+        }
+        return entryCount == 1
+                ? first
+                : new PayloadRun(
+                        first.position(),
+                        first.memberIndex(),
+                        first.clientId(),
+                        first.ordinal(),
+                        envelope,
+                        payloadIndex,
+                        entryCount);
     }
 
     private static Entry readBuiltEntry(

@@ -51,6 +51,34 @@ allocation figures, which first suggested a halving, were wrong too, because tha
 An instruction with a request digest takes 324 bytes of a unit, and on hosts the data directory grew by 343 bytes per instruction. So 400,000/s writes 137 MB/s,
 and the log has no amplification left to remove.
 
+## Reading a stored block
+
+Built blocks are read as runs too. In `StoreBenchmark`, changed to envelopes of 20 instructions, three alternating runs read and hashed 665,000, 613,000 and 707,000
+entries/s, against 630,000, 613,000 and 597,000. Hashing dominates. The larger effect should be on the pauses of a source, whose cache holds those blocks; that was not measured.
+
+## Promotion on hosts
+
+With runs, 64 hosts finalized 263,000/s in blocks of about 20 MB. The median validator's pauses had a mean of 42 ms, but its heap after a collection was 1.3 GB,
+and that of nine validators that lagged reached 2.2 to 3.1 GB. Full collections left 0.8 to 1.0 GB on one of them, so most was garbage. Two collection logs showed why.
+
+- Over 192 MB survived, which is half of the survivor space, so G1 lowered the tenuring threshold and promoted the units in flight.
+- A tree of over 4 MB is humongous, and counts as old. Trees and `RecentBlocks` alone approached the occupancy threshold of 490 MB. Above it each new tree started a
+  collection, up to four in 1.3 s, which aged the survivors further.
+
+The benchmark above, with seven held rounds and six held arrays of 9 MB, reproduced that. Four JVMs ran side by side for 30 s. In the last column the
+benchmark also holds 36 rounds for a part of every 20 s, for 40 s.
+
+| Options | Highest heap, MB | Collections; total pause, ms | With the lag: heap, MB; pause, ms |
+|---|---|---|---|
+| Before | 920, 928, 912 | 21; 379, 368, 329 | 1,892, 1,884; 904, 809 |
+| `TargetSurvivorRatio=90` | 622 | 36; 983 | 1,752; 1,057 |
+| `G1MixedGCCountTarget=1` | 900 | 21; 398 | 1,884; 896 |
+| Both, and regions of 32 MB | 667 | 18; 503 | 1,850; 1,425 |
+| **`TargetSurvivorRatio=90` and a threshold of 22%** | 622, 622, 618 | 11; 295, 208, 245 | 1,709; 979 |
+
+The logs also show seven mixed collections in a row that free almost nothing and delay the next marking by 15 s. Ending them sooner was expected to help, and did not in the
+benchmark. The price of the higher threshold is up to 190 MB more garbage under any load.
+
 ## The forced collection
 
 The 7.3 s of pauses were largely the validator's own full collections, which it [ran above 1 GiB](jvm-settings.md#survivor-regions) to make

@@ -1,10 +1,8 @@
 package org.nauset.storage.log;
 
-import org.nauset.protocol.block.PayloadRun;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +18,7 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.EntryList;
 import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.block.InboxLengths;
+import org.nauset.protocol.block.PayloadRun;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
@@ -231,9 +230,11 @@ public final class BlockRecords {
                 while (nextIndex >= 0 && nextIndex < instructionIndex + envelope.getPayloadCount()) {
                     int payloadIndex = nextIndex - instructionIndex;
                     boolean needsLocator = locators != null && envelope.hasRecipients();
-                    int maxCount = needsLocator ? 1 : source.includedInstructions().nextClearBit(nextIndex) - nextIndex;
+                    int maxCount =
+                            needsLocator ? 1 : source.includedInstructions().nextClearBit(nextIndex) - nextIndex;
                     EntryRun run = readBuiltRun(reader, header, entryCount, envelope, payloadIndex, maxCount);
-                    if (locators != null && !run.getAttributes(0).getRecipients().isEmpty()) {
+                    if (locators != null
+                            && !run.getAttributes(0).getRecipients().isEmpty()) {
                         locators[entryCount] = locateBuiltEntry(unitRecord, envelope, payloadIndex, run.getEntry(0));
                     }
                     runs.add(run);

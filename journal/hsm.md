@@ -62,5 +62,19 @@ With one signature per instruction, SoftHSM made 69,928 of 300,000 instructions 
 with batches, all of the measured 15 s were final, but up to 27,026 were refused while the five JVMs warmed up, and 46,240 with a key file. An outage of 45 s at
 500/s refused nothing, and lost nothing. Its warnings said that the gateway waited "for a validator"; its last error now names the HSM.
 
+On an idle 32-core machine, each case with its own cluster, three runs at 10,000/s, without a start-up cache (p50 / p99 in ms):
+
+| Key | Library gateway, 6 cores | HTTP gateway on SQLite, 10 cores |
+|---|---|---|
+| File | 220 / 427, 171 / 233, 163 / 221 | 8,780 / 20,665, 13,746 / 25,396, 13,996 / 25,925 |
+| SoftHSM | 184 / 259, 181 / 240, 176 / 257 | 10,949 / 22,041, 13,246 / 24,196, 17,092 / 27,106 |
+| 10 ms, serial | 289 / 381, 285 / 402, 263 / 375 | |
+| 100 ms, parallel | 382 / 522, 368 / 455, 337 / 452 | 13,987 / 25,072, 12,608 / 23,064, 13,426 / 25,509 |
+| An outage of 4 s | 231 / 4,312, 206 / 4,252, 201 / 4,365 | |
+
+The file key's first library run refused 19,997 instructions during its warm-up. The HTTP gateway misses the rate with a file key too, so the HSM is not
+the first limit there; the gateway and its load generator were not profiled. In three HTTP runs with an HSM key, 3 to 6 requests lost their connection, so
+the script's count of final answers differed from the entries. Every payment had exactly one entry. The deferred flush was not measured by itself.
+
 A durable gateway derives its request secret from its key's seed. After an import it would silently have used the public client ID, and with a lost
 journal paid twice, so a remote key now needs `request_secret_file`.

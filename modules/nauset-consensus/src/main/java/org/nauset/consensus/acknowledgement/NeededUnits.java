@@ -12,6 +12,8 @@ import org.nauset.consensus.dag.UnitGraph;
  */
 final class NeededUnits {
     private static final long SEARCH_INTERVAL_MILLIS = 10;
+    /** After this time, the units that have passed the own pacer and check are released although others are expected. */
+    private static final long EXPECTATION_MILLIS = 30;
     /** A round that deferred units would complete takes them out of the pacer after this time, and again at this interval. */
     private static final long STALL_MILLIS = 300;
 
@@ -24,9 +26,11 @@ final class NeededUnits {
     /** Long.MAX_VALUE while no round above quorumRound has an admitted quorum. */
     private long stallMillis = Long.MAX_VALUE;
 
+    private long expectationEndMillis = Long.MAX_VALUE;
+
     private long searchMillis = Long.MIN_VALUE;
 
-    /** @param isReleasable true for a unit that may be linked without a quorum of acknowledgements, if no other is expected */
+    /** @param isReleasable true for a unit that may be linked without a quorum of acknowledgements */
     NeededUnits(
             CoreContext context,
             UnitGraph graph,
@@ -45,6 +49,7 @@ final class NeededUnits {
         if (linkableUnits.getQuorumRound() > quorumRound) {
             quorumRound = linkableUnits.getQuorumRound();
             stallMillis = Long.MAX_VALUE;
+            expectationEndMillis = Long.MAX_VALUE;
             searchMillis = Long.MIN_VALUE;
         }
         if (graph.getQuorumRound() <= quorumRound) {
@@ -52,10 +57,15 @@ final class NeededUnits {
         }
         long nowMillis = context.getNowMillis();
         stallMillis = Math.min(stallMillis, nowMillis + STALL_MILLIS);
+        expectationEndMillis = Math.min(expectationEndMillis, nowMillis + EXPECTATION_MILLIS);
         if (nowMillis >= searchMillis) {
             searchMillis = nowMillis + SEARCH_INTERVAL_MILLIS;
             if (!isUnitExpected()) {
                 findDeferredUnits(isReleasable).forEach(linkableUnits::releaseUnit);
+            } else if (nowMillis >= expectationEndMillis) {
+                // Otherwise two flooders that the other liars link would make every round wait for the slowest honest host.
+                findDeferredUnits(isReleasable.and(state -> state.acknowledgers.get(context.getOwnIndex())))
+                        .forEach(linkableUnits::releaseUnit);
             }
             if (nowMillis >= stallMillis) {
                 stallMillis = nowMillis + STALL_MILLIS;

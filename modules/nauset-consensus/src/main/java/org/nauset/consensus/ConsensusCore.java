@@ -519,8 +519,8 @@ public final class ConsensusCore implements EpochCore {
         }
 
         @Override
-        public boolean hasUnknownGateway(AdmittedUnit unit) {
-            return graph.loadEnvelopes(unit).stream().anyMatch(getClientRegistry()::hasUnknownGateway);
+        public int countUnknownGateways(AdmittedUnit unit) {
+            return (int) graph.loadEnvelopes(unit).stream().filter(getClientRegistry()::hasUnknownGateway).count();
         }
 
         @Override

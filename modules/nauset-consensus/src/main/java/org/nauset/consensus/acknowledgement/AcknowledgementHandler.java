@@ -36,7 +36,8 @@ public final class AcknowledgementHandler {
     public interface Callbacks {
         long getClusterHeight();
 
-        boolean hasUnknownGateway(AdmittedUnit unit);
+        /** How many of the unit's envelopes are from gateways that are not enrolled. */
+        int countUnknownGateways(AdmittedUnit unit);
 
         /** False if this validator does not check the unit's envelopes before it is ordered. */
         boolean isCheckable(AdmittedUnit unit);
@@ -108,11 +109,11 @@ public final class AcknowledgementHandler {
         int creator = reference.creator();
         UnitSize size = new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount());
         UnitClassifier.Excess excess = classifier.recordUnit(creator, size);
-        // Such a unit is heavy everywhere. If some linked it as a light one, the others' postponement would stop the
-        // rounds.
-        boolean hasUnknownGateway =
-                !classifier.hasFewEnvelopes(size) && callbacks.isCheckable(unit) && callbacks.hasUnknownGateway(unit);
-        boolean hasExcessEnvelopes = excess.inEnvelopes() || hasUnknownGateway;
+        // Such signatures cost no check now, and one at every validator when they are ordered after their enrolment.
+        boolean hasUnknownGateways = !classifier.hasFewEnvelopes(size.envelopeCount())
+                && callbacks.isCheckable(unit)
+                && !classifier.hasFewEnvelopes(callbacks.countUnknownGateways(unit));
+        boolean hasExcessEnvelopes = excess.inEnvelopes() || hasUnknownGateways;
         boolean isHeavy = (excess.inBytes() || hasExcessEnvelopes)
                 && committee.parameters().gcDepth() >= MIN_GC_DEPTH
                 && !context.ports().parentOverride().ignoresAcknowledgements();
@@ -121,7 +122,7 @@ public final class AcknowledgementHandler {
                 && (reference.round() > callbacks.getClusterHeight() || !isLagging());
         UnitState state = new UnitState(unit, size, isHeavy, isFetched);
         state.isDeferred = isHeavy && creator != context.getOwnIndex();
-        state.hasUnknownGateway = hasUnknownGateway;
+        state.hasUnknownGateways = hasUnknownGateways;
         state.needsCheck = state.isDeferred && hasExcessEnvelopes;
         linkableUnits.addUnit(state);
         if (classifier.isSmall(size)) {
@@ -225,12 +226,11 @@ public final class AcknowledgementHandler {
     }
 
     private boolean isUsual(UnitState state) {
-        return classifier.isUsual(state.getReference().creator(), state.size);
+        return !state.hasUnknownGateways && classifier.isUsual(state.getReference().creator(), state.size);
     }
 
     private boolean isReleasable(UnitState state) {
-        return !state.hasUnknownGateway
-                && (isUsual(state) || state.acknowledgers.get(context.getOwnIndex()))
+        return (isUsual(state) || state.acknowledgers.get(context.getOwnIndex()))
                 && classifier.isPlausible(state.getReference().creator(), state.size);
     }
 

@@ -29,11 +29,11 @@ final class UnitClassifier {
 
     /** A small unit is heavy nowhere, needs no acknowledgement and uses no window. */
     boolean isSmall(UnitSize size) {
-        return bytes.isSmall(size.payloadBytes()) && hasFewEnvelopes(size);
+        return bytes.isSmall(size.payloadBytes()) && hasFewEnvelopes(size.envelopeCount());
     }
 
-    boolean hasFewEnvelopes(UnitSize size) {
-        return envelopes.isSmall(size.envelopeCount());
+    boolean hasFewEnvelopes(int envelopeCount) {
+        return envelopes.isSmall(envelopeCount);
     }
 
     /** In multiples of the reference unit, or of the largest ordinary unit if the load makes that larger. */

@@ -31,8 +31,8 @@ final class UnitState {
     boolean isPaced;
     /** At its admission, the unit had too many envelopes to be acknowledged without an own check. */
     boolean needsCheck;
-    /** At its admission, the unit had many envelopes, and the gateway of one was not enrolled. */
-    boolean hasUnknownGateway;
+    /** At its admission, the unit had many envelopes of gateways that were not enrolled. */
+    boolean hasUnknownGateways;
 
     UnitState(AdmittedUnit unit, UnitSize size, boolean isHeavy, boolean isFetched) {
         this.unit = unit;

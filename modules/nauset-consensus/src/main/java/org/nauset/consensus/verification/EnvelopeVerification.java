@@ -90,7 +90,7 @@ public final class EnvelopeVerification {
         orderedQueue = new PriorityQueue<>(Comparator.comparing(
                 verdicts -> verdicts.unit.getReference(),
                 Comparator.comparingLong(UnitReference::round).thenComparingInt(assignment::getOwnRank)));
-        heavyQueues = new HeavyQueues(committee.getValidatorCount(), ports.clock());
+        heavyQueues = new HeavyQueues(committee.getValidatorCount());
         verdictsByUnit = new SlotTable<>(committee.getValidatorCount());
     }
 
@@ -352,9 +352,6 @@ public final class EnvelopeVerification {
         }
         if (!verdicts.isHeavyPass) {
             uncheckedCount -= verdicts.unit.getEnvelopeCount();
-        } else if (verdicts.needsOwnCheck && isNeeded(verdicts) && heavyQueues.scheduleRetry(verdicts)) {
-            enqueueUnit(verdicts, heavyQueues.getQueue(verdicts));
-            return;
         } else {
             verdicts.isHeavyPass = false;
             waiveOwnCheck(verdicts.unit.getReference());

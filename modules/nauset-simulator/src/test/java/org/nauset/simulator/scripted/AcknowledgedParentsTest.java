@@ -304,9 +304,9 @@ class AcknowledgedParentsTest {
         assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(nextSequence);
     }
 
-    /** The unit is no larger than the others. If it were light at some validators only, their units would block the rounds for 2 s. */
+    /** The unit is no larger than the others. Liars that link it must stay linkable, or every round needs the slowest honest validator. */
     @Test
-    void unitWithAnUnknownGatewayIsHeavyAtAnyLoad() {
+    void unitWithUnknownGatewaysIsOrderedWithoutAPostponement() {
         ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
         long round = cluster.pauseRounds();
         for (int count = 0; count < 3 * 80; count++) {
@@ -314,6 +314,47 @@ class AcknowledgedParentsTest {
         }
         cluster.limitRounds(round + 1);
         cluster.runFor(100);
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        UnitMessage unit = liar.signUnit(round + 1, encodeUnknownGateways(cluster, 70));
+        liar.network.broadcast(unit);
+        cluster.runFor(20);
+        cluster.resumeRounds();
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isPositive();
+    }
+
+    /** Every validator acknowledges these units at no cost, which must earn their creator no higher rate. */
+    @Test
+    void floodOfUnknownGatewaysIsAcknowledgedAtALimitedRate() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.byzantineIndexes = List.of(3);
+            script.maxUnitEnvelopes = 2048;
+        });
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        Set<Long> acknowledgedRounds = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof Acknowledgement acknowledgement && delivery.sender() == 0) {
+                acknowledgement.items().forEach(item -> acknowledgedRounds.add(item.round()));
+            }
+        });
+        long startMicros = cluster.simulation.getContext().getNowMicros();
+
+        for (int count = 0; count < 30; count++) {
+            UnitMessage unit = liar.signUnit(cluster.pauseRounds(), encodeUnknownGateways(cluster, 2000));
+            liar.network.broadcast(unit);
+            liar.network.broadcast(createAcknowledgement(unit));
+            cluster.resumeRounds();
+        }
+
+        // Each unit takes 250 ms of the pacer.
+        long elapsedMillis =
+                (cluster.simulation.getContext().getNowMicros() - startMicros) / EventScheduler.MICROS_PER_MILLI;
+        assertThat(elapsedMillis).isLessThan(5000);
+        assertThat(acknowledgedRounds).hasSizeBetween(5, 2 + (int) elapsedMillis / 250);
+    }
+
+    private static Bytes encodeUnknownGateways(ScriptedCluster cluster, int envelopeCount) {
         Envelope envelope = Envelope.sign(
                 cluster.getSigningContext(),
                 cluster.keys.gatewayKeys().getFirst(),
@@ -322,16 +363,7 @@ class AcknowledgedParentsTest {
                 Digest.ZERO,
                 0,
                 List.of(Bytes.EMPTY));
-        ByzantinePeer liar = cluster.getByzantinePeer(3);
-        UnitMessage unit = liar.signUnit(round + 1, UnitPayload.encode(Collections.nCopies(70, envelope)));
-        liar.network.broadcast(unit);
-        cluster.runFor(20);
-        cluster.resumeRounds();
-
-        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
-                .isZero();
-        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(50), unit))
-                .isPositive();
+        return UnitPayload.encode(Collections.nCopies(envelopeCount, envelope));
     }
 
     private static ScriptedCluster startCluster(Consumer<ClusterScript> customizer) {

@@ -57,10 +57,6 @@ public final class UnitVerdicts {
         System.arraycopy(results, 0, verdicts, fromIndex, results.length);
     }
 
-    boolean hasUnknownClient() {
-        return Arrays.asList(verdicts).contains(Verdict.UNKNOWN_CLIENT);
-    }
-
     boolean isBusy() {
         return isQueued || openTaskCount > 0;
     }

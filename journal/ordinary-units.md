@@ -39,9 +39,10 @@ Each wait made the next units larger, and so heavier.
 |A pacer of 6 MB/s and 8,000 signatures/s before the acknowledgement|Liars with f + 1 honest recipients had their quorum at once|
 |After fetches by more than f / 3 validators, every unit above twice the median is paced|Slow rounds otherwise raise the median until a flood is light|
 |Credit for units that nearly all validators received directly|Without it, four honest validators with 24,000 signatures/s got a third of that|
-|A needed unit must have passed the own pacer, and no other may be expected|After 40 ms, a flood was needed whenever an honest host was late|
+|A needed unit must have passed the own pacer|A flood was needed whenever an honest host was 40 ms late|
+|Units with many unknown gateways are paced without credit, and no longer postponed for 2 s|See the second cause below|
 |Attestations are kept down to the floor|A paced unit is ordered over 24 rounds late. Every validator then checked it while the rounds waited|
-|A creator that overflows its window is not read for 2 s, and a full window stops fetch requests|Dropped units had already crossed the link, and were then fetched again|
+|A creator that overflows its window is not read for 6 s, and a full window stops fetch requests|Dropped units had already crossed the link, and were then fetched again|
 |No pacing of rounds by obsolete envelopes|The pacer bounds such floods. Ten validators had 55 rounds under one, from at most 40|
 
 The pacer delays the acknowledgement, not the link. Validators therefore agree on what is linkable: a budget for links made one validator's unit wait for another's budget.
@@ -72,14 +73,55 @@ Those floods are bounded by their signatures. Floods of large envelopes to f + 1
 |And the rule for fetched creators|1,418|2,998|1,579|
 
 Unattested floods that stay near the median had 757 ms at about twice its envelopes, and 1,420 ms at six times. Without the pacing of rounds by unchecked signatures the first had 685 ms.
-A variant per peer had 778 ms and mixed lies 802 ms, against 749 ms before, so the simulator still does not show the hosts' regression under mixed lies.
+A variant per peer had 778 ms and mixed lies 802 ms, against 749 ms before: 22 validators do not show the regression under mixed lies.
 
-`m4-flood-to-3.json` on processes, on five shared cores, had a worst window of 1,951 ms with the pacer of 20 MB/s.
+On processes, on five shared cores, `a953a657` had worst windows of 1,439 ms in `m4-flood.json`, 1,996 ms in `m4-flood-and-withhold.json` and 2,443 ms in `m4-flood-to-3.json`, one run each.
+
+## Mixed lies had a second cause
+
+The simulator shows it with 64 validators, the hosts' scenario, and three hosts three times slower. Liars link each other at once, so one deferred unit makes all their
+units unlinkable, and every round then needs the slowest honest host. Release 0.3.0 completed its quorums with about nine liars' units. The deferred units were two flooders',
+for about 100 ms each, and those of one liar with unknown gateways, for 2 s each.
+
+|Code|Rounds from second 3 to 8|Waiting for linkable parents in the last of those seconds (ms)|p99 (ms)|
+|---|---|---|---|
+|No unit is heavy|27|Under 30|Out of heap|
+|The table above|19|556|3,149|
+|Needed units wait only 30 ms for expected ones|15|617|Not finished|
+|Unknown gateways are paced instead|26|Under 30|3,831|
+|Both|12, with a stall of 2 s|Under 30|5,025|
+
+One seed each. The slow hosts are eight rounds behind at the onset, and the p99 depends on when they rejoin, so only the middle column is steady. With hosts two times slower,
+the p99 was 1,375 ms before these two changes, and 1,373 ms if no unit is heavy.
+
+## On 64 hosts
+
+One run each. The clusters differ, and so do their slowest hosts.
+
+|Code|Scenario|Worst window (s)|Note|
+|---|---|---|---|
+|Only the new limits|21 frozen|1.95|The trace above|
+|`55155c2b`: a pacer of 20 MB/s|Mixed lies|6.3|38,541 refused; rounds waited 12 of 25 s for linkable parents|
+|`8582b683`|Flood to 22; unattested flood; 1 Gbit/s|9.9; 6.8|2 to 4 rounds per second, waiting for units to arrive|
+|And the wait of 30 ms|Mixed lies|2.4|1.1 s settled; 105 refused; 0.1 s for linkable parents|
+||A member at 40%, 300 Mbit/s|2.2|69,130 refused; 5 rounds per second|
+
+Under both floods little was linked, but each flooder still delivered a full unit in every round, 10.7 MB in all. A window that had reopened accepted them as pending units, so nothing
+was dropped and reading rarely paused. Such units now count as an overflow.
+
+On 300 Mbit/s the gateways had spread the load evenly, and 0.3% of the units were heavy. But sizes varied from 7 KB at the 10th percentile to 87 KB at the 90th, and the 63 copies of one of 64 to
+128 KB took 140 to 220 ms more than the lowest delay. Rounds waited for those. Untried: limit a unit to about 1.5 times its creator's mean while the uplink is the limit.
+
+## Pacing rules that remain
+
+Eight flood, withholding and slow-validator test classes pass without the pacing by unchecked signatures and by uncertified heights. Without the first, three simulated floods near the median had a p99 that was 10% lower,
+22% lower and 7% higher. Both stay, because their gains were measured on hosts and their removal was not. Fork variants in one request were not built.
 
 ## Wrong guesses and failures
 
 - A round was taken for a serial path of sending, hashing and syncing on the slowest host. Those took 40 ms of 240.
-- BBR's pacing was suspected of adding a round trip to large units. The median delay of a unit of 128 to 256 KB was 10 ms above that of a small one, and the same with CUBIC.
+- BBR's pacing was suspected of adding a round trip to large units. Without faults, the median delay of a unit of 128 to 256 KB was 14 ms above that of a small one, and the same with CUBIC. Under mixed lies, though,
+  the critical path had 52 ms of excess network delay per round, often over 100 ms for one unit of 100 KB. CUBIC was not tried there.
 - The pacer alone made the unattested flood worse. A creator whose units lagged did not count as current, so its full units were light.
 - A fetch of an old round was taken for catch-up and not reported, so a lagging flood earned credit.
 - Halving a proxy's burst lowered one test's worst latency from 1,990 to 1,653 ms, and gained nothing with a heavy member. The cause was that average validators forwarded to liars, because

@@ -520,7 +520,9 @@ public final class ConsensusCore implements EpochCore {
 
         @Override
         public int countUnknownGateways(AdmittedUnit unit) {
-            return (int) graph.loadEnvelopes(unit).stream().filter(getClientRegistry()::hasUnknownGateway).count();
+            return (int) graph.loadEnvelopes(unit).stream()
+                    .filter(getClientRegistry()::hasUnknownGateway)
+                    .count();
         }
 
         @Override

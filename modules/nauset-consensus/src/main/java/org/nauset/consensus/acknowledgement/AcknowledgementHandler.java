@@ -226,7 +226,8 @@ public final class AcknowledgementHandler {
     }
 
     private boolean isUsual(UnitState state) {
-        return !state.hasUnknownGateways && classifier.isUsual(state.getReference().creator(), state.size);
+        return !state.hasUnknownGateways
+                && classifier.isUsual(state.getReference().creator(), state.size);
     }
 
     private boolean isReleasable(UnitState state) {

@@ -102,7 +102,9 @@ final class HeavyUnitPacer {
     private void spendCredit(int creator) {
         exemptUnits(state -> {
             double costMillis = computeCostMillis(state.size);
-            boolean isCovered = !state.hasUnknownGateways && state.getReference().creator() == creator && costMillis <= creditsMillis[creator];
+            boolean isCovered = !state.hasUnknownGateways
+                    && state.getReference().creator() == creator
+                    && costMillis <= creditsMillis[creator];
             if (isCovered) {
                 creditsMillis[creator] -= costMillis;
                 finishTimes[creator] -= costMillis;

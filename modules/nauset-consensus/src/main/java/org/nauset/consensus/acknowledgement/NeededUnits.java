@@ -63,7 +63,8 @@ final class NeededUnits {
             if (!isUnitExpected()) {
                 findDeferredUnits(isReleasable).forEach(linkableUnits::releaseUnit);
             } else if (nowMillis >= expectationEndMillis) {
-                // Otherwise two flooders that the other liars link would make every round wait for the slowest honest host.
+                // Otherwise two flooders that the other liars link would make every round wait for the slowest honest
+                // host.
                 findDeferredUnits(isReleasable.and(state -> state.acknowledgers.get(context.getOwnIndex())))
                         .forEach(linkableUnits::releaseUnit);
             }

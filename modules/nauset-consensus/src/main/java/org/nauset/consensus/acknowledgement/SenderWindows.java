@@ -113,7 +113,8 @@ public final class SenderWindows {
     }
 
     private boolean isFull(Window window, int windowSize) {
-        return context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS && isUsedUp(window, windowSize);
+        return context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS
+                && isUsedUp(window, windowSize);
     }
 
     private boolean isUsedUp(Window window, int windowSize) {

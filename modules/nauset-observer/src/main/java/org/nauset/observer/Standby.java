@@ -1,5 +1,9 @@
 package org.nauset.observer;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.nauset.protocol.file.NetworkAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -42,7 +46,18 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
                     "expected data_directory=%s and all other storage settings of %s"
                             .formatted(config.storage().dataDirectory(), config.file()));
         }
+        checkLocalHost(file, "peer_listen_address", validator.network().peerListenAddress());
+        checkLocalHost(file, "client_listen_address", validator.network().clientListenAddress());
         return new Standby(validator, epochs.getNewest());
+    }
+
+    /** A copied file defaults to the first site's addresses. The port is not tried, because the observer may be using it. */
+    private static void checkLocalHost(Path file, String key, NetworkAddress address) {
+        try {
+            new ServerSocket(0, 1, InetAddress.getByName(address.host())).close();
+        } catch (IOException exception) {
+            throw new ConfigException(file, "%s=%s; expected an address of this host".formatted(key, address), exception);
+        }
     }
 
     /** Returns why the validator could not vote, or null. */

@@ -218,6 +218,14 @@ class ObserverTest {
         assertThat(cluster.getObserverFile("state")).doesNotExist();
     }
 
+    @Test
+    void standbyWithTheFirstSitesAddressIsNotReady() {
+        cluster.editFile("validator.toml", text -> text.replaceAll("peer_listen_address.*", "peer_listen_address = '192.0.2.1:7100'"));
+
+        assertThatThrownBy(new Promotion(cluster.readObserverConfig(), Duration.ZERO)::checkStandby)
+                .hasMessageContaining("peer_listen_address=192.0.2.1:7100; expected an address of this host");
+    }
+
     private EntryReader openReader(long fromPosition) {
         ClientConfig config = ClientConfig.read(cluster.getObserverFile("reader.toml"));
         return EntryReader.open(cluster.openContext(config), config.readCredentials(CallerRole.READER), fromPosition);

@@ -17,6 +17,7 @@
     <module>modules/nauset-kafka</module>
     <module>modules/nauset-consensus</module>
     <module>modules/nauset-storage</module>
+    <module>modules/nauset-s3</module>
     <module>modules/nauset-metrics</module>
     <module>modules/nauset-pkcs11</module>
     <module>modules/nauset-validator</module>
@@ -95,6 +96,11 @@
       </dependency>
       <dependency>
         <groupId>org.nauset</groupId>
+        <artifactId>nauset-s3</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.nauset</groupId>
         <artifactId>nauset-validator</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -165,6 +171,11 @@
         <groupId>com.google.guava</groupId>
         <artifactId>guava</artifactId>
         <version>33.6.0-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.6.0-1</version>
       </dependency>
       <dependency>
         <groupId>org.tomlj</groupId>

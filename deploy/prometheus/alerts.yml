@@ -94,6 +94,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has over 1,000 blocks that are not archived"
 
+      - alert: NausetObjectStoreFailing
+        expr: nauset_object_store_failing == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its object store, or has found a damaged object"
+
+      - alert: NausetObjectStoreLagging
+        expr: nauset_object_store_lag_files > 100
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has over 100 block files that are not uploaded"
+
       - alert: NausetDamageFound
         expr: increase(nauset_damaged_blocks_total[1h]) + increase(nauset_read_errors_total[1h]) > 0
         labels: {severity: warning}

@@ -273,6 +273,24 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'nauset_object_store_failing{job="nauset", instance="faulty"}', values: '1x20'}
+      - {series: 'nauset_object_store_failing{job="nauset", instance="healthy"}', values: '0x14 1x5'}
+      - {series: 'nauset_object_store_lag_files{job="nauset", instance="faulty"}', values: '101+6x20'}
+      - {series: 'nauset_object_store_lag_files{job="nauset", instance="healthy"}', values: '1x20'}
+    alert_rule_test:
+      - alertname: NausetObjectStoreFailing
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty cannot use its object store, or has found a damaged object"}
+      - alertname: NausetObjectStoreLagging
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: faulty, job: nauset}
+            exp_annotations: {summary: "faulty has over 100 block files that are not uploaded"}
+
+  - interval: 1m
+    input_series:
       - {series: 'nauset_archive_lag_blocks{job="nauset", instance="faulty"}', values: '0+1200x30'}
       - {series: 'nauset_archive_lag_blocks{job="nauset", instance="healthy"}', values: '99x30'}
     alert_rule_test:

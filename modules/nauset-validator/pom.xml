@@ -27,6 +27,10 @@
       <artifactId>nauset-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.nauset</groupId>
+      <artifactId>nauset-s3</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -3,7 +3,6 @@ package org.nauset.observer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import org.nauset.protocol.file.NetworkAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -11,6 +10,7 @@ import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.config.ValidatorCredentials;
 
@@ -56,7 +56,8 @@ record Standby(ValidatorConfig validator, Epoch newestEpoch) {
         try {
             new ServerSocket(0, 1, InetAddress.getByName(address.host())).close();
         } catch (IOException exception) {
-            throw new ConfigException(file, "%s=%s; expected an address of this host".formatted(key, address), exception);
+            throw new ConfigException(
+                    file, "%s=%s; expected an address of this host".formatted(key, address), exception);
         }
     }
 

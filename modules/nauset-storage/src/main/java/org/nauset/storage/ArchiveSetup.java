@@ -47,6 +47,7 @@ public final class ArchiveSetup {
                 Objects.requireNonNull(settings.archiveDisk()), settings.genesis(), StoreFiles.ANY_VALIDATOR);
         return archive.hasFormat1Archive()
                 || !archive.listing().getNumbers(FileKind.ARCHIVE_MARKER).isEmpty()
+                || !archive.listing().getNumbers(FileKind.RELEASE_RECORD).isEmpty()
                 || !archive.listing().getNumbers(FileKind.BLOCKS).isEmpty();
     }
 }

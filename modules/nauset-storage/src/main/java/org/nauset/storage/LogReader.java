@@ -24,9 +24,12 @@ import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.history.Archive;
 import org.nauset.storage.index.EntryKey;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.RetainedRange;
+import org.nauset.storage.object.BucketDisk;
+import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.offline.OfflineDirectory;
 import org.nauset.storage.offline.OfflineLog;
 
@@ -65,15 +68,29 @@ public final class LogReader {
         return open(StoreSettings.createDefaults(genesis, 0), disks);
     }
 
-    /** Uses only the genesis and the number of heights per block file from settings. */
+    /**
+     * Uses only the genesis, the number of heights per block file and the object store from settings. The store supplies the released
+     * files of an archive among disks. If there is no archive, the store takes its place.
+     */
     public static LogReader open(StoreSettings settings, List<Disk> disks) {
         LogReader reader = new LogReader(settings);
-        List<Disk> maskedDisks = disks.stream().<Disk>map(BadSectorDisk::new).toList();
+        ObjectStorage storage = settings.objectStorage();
+        List<Disk> maskedDisks = disks.stream()
+                .<Disk>map(disk -> new BadSectorDisk(Archive.addReleasedFiles(disk, settings)))
+                .toList();
         for (Disk disk : maskedDisks) {
             try {
                 reader.addDirectory(disk, maskedDisks);
             } catch (IOException | MalformedException exception) {
                 throw createException(disk, exception);
+            }
+        }
+        if (storage != null && reader.archiveDisks.isEmpty()) {
+            Disk bucket = new BucketDisk(storage.store(), settings.genesis(), storage.readAheadExecutor());
+            try {
+                reader.addDirectory(bucket, List.of());
+            } catch (IOException | MalformedException exception) {
+                throw createException(bucket, exception);
             }
         }
         return reader;

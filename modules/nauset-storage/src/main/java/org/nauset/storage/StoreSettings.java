@@ -6,6 +6,7 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.storage.disk.Disk;
+import org.nauset.storage.object.ObjectStorage;
 
 /**
  * The identity and limits of one store.
@@ -14,6 +15,7 @@ import org.nauset.storage.disk.Disk;
  * @param blockCacheBytes the limit of the heap that the newest blocks retain, and that of the recently read ones
  * @param retentionBytes the size above which the oldest blocks leave the data directory, or {@link #UNLIMITED_RETENTION}
  * @param archiveDisk receives every block from archiveFirstHeight on; if null, retention deletes the only copy
+ * @param objectStorage receives the archive's complete files; if null, they stay in archiveDisk
  * @param fileBlockCount the heights per block file. It is part of the format, so only tests change it.
  * @param minFreeDiskBytes the free space below which the store reports that it is nearly full
  * @param scrubBytesPerSecond the rate of the scrub, for the data directory and for the archive each
@@ -26,6 +28,7 @@ public record StoreSettings(
         long blockCacheBytes,
         long retentionBytes,
         @Nullable Disk archiveDisk,
+        @Nullable ObjectStorage objectStorage,
         long archiveFirstHeight,
         int fileBlockCount,
         long minFreeDiskBytes,
@@ -62,6 +65,7 @@ public record StoreSettings(
                 DEFAULT_BLOCK_CACHE_BYTES,
                 UNLIMITED_RETENTION,
                 null,
+                null,
                 1,
                 FILE_BLOCK_COUNT,
                 DEFAULT_MIN_FREE_DISK_BYTES,
@@ -87,6 +91,10 @@ public record StoreSettings(
             copy.retentionBytes = byteCount;
             copy.archiveDisk = archive;
         });
+    }
+
+    public StoreSettings withObjectStorage(@Nullable ObjectStorage storage) {
+        return copyWith(copy -> copy.objectStorage = storage);
     }
 
     public StoreSettings withArchiveFirstHeight(long height) {
@@ -118,6 +126,7 @@ public record StoreSettings(
                 copy.blockCacheBytes,
                 copy.retentionBytes,
                 copy.archiveDisk,
+                copy.objectStorage,
                 copy.archiveFirstHeight,
                 copy.fileBlockCount,
                 copy.minFreeDiskBytes,
@@ -132,6 +141,9 @@ public record StoreSettings(
 
         @Nullable
         Disk archiveDisk = archiveDisk();
+
+        @Nullable
+        ObjectStorage objectStorage = objectStorage();
 
         long archiveFirstHeight = archiveFirstHeight();
         int fileBlockCount = fileBlockCount();

@@ -25,8 +25,7 @@ import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.StorageException;
-import org.nauset.storage.disk.Disk;
-import org.nauset.storage.disk.LocalDisk;
+import org.nauset.validator.config.ObjectStorages;
 
 /** The data directory of one validator, its archive directory, or both. */
 public final class DirectorySource implements ValidatorSource {
@@ -50,9 +49,7 @@ public final class DirectorySource implements ValidatorSource {
     public DirectorySource(ClusterContext cluster, List<Path> directories) {
         this.cluster = cluster;
         this.directories = directories;
-        reader = Suppliers.memoize(() -> LogReader.open(
-                cluster.getClusterGenesis(),
-                directories.stream().<Disk>map(LocalDisk::new).toList()));
+        reader = Suppliers.memoize(() -> ObjectStorages.openReader(cluster.getClusterGenesis(), directories));
     }
 
     @Override

@@ -12,11 +12,9 @@ import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.consensus.collection.LongRanges;
-import org.nauset.storage.LogReader;
 import org.nauset.storage.StoreSettings;
-import org.nauset.storage.disk.Disk;
-import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.history.ArchiveImport;
+import org.nauset.validator.config.ObjectStorages;
 import org.nauset.validator.config.ValidatorConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,8 +44,7 @@ final class ImportArchiveCommand implements Callable<Integer> {
         ReceiptVerifier verifier = new ReceiptVerifier(config.genesis());
         ArchiveImport archiveImport = new ArchiveImport(
                 settings,
-                LogReader.open(
-                        settings, directories.stream().<Disk>map(LocalDisk::new).toList()),
+                ObjectStorages.openReader(config.genesis(), directories),
                 checkpoint -> verifier.verifyCheckpointAsync(checkpoint, Runnable::run)
                         .join());
         ProgressReporter progress = new ProgressReporter();

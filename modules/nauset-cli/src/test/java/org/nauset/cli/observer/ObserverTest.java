@@ -220,7 +220,9 @@ class ObserverTest {
 
     @Test
     void standbyWithTheFirstSitesAddressIsNotReady() {
-        cluster.editFile("validator.toml", text -> text.replaceAll("peer_listen_address.*", "peer_listen_address = '192.0.2.1:7100'"));
+        cluster.editFile(
+                "validator.toml",
+                text -> text.replaceAll("peer_listen_address.*", "peer_listen_address = '192.0.2.1:7100'"));
 
         assertThatThrownBy(new Promotion(cluster.readObserverConfig(), Duration.ZERO)::checkStandby)
                 .hasMessageContaining("peer_listen_address=192.0.2.1:7100; expected an address of this host");

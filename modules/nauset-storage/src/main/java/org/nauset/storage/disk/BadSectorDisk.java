@@ -45,6 +45,8 @@ public final class BadSectorDisk extends ForwardingDisk {
             public Bytes read(long offset, int length) throws IOException {
                 try {
                     return file.read(offset, length);
+                } catch (RemoteReadException error) {
+                    throw error;
                 } catch (IOException error) {
                     return readPages(name, file, offset, length);
                 }
@@ -54,6 +56,8 @@ public final class BadSectorDisk extends ForwardingDisk {
             public Bytes readIntoBuffer(long offset, int length, byte[] buffer) throws IOException {
                 try {
                     return file.readIntoBuffer(offset, length, buffer);
+                } catch (RemoteReadException error) {
+                    throw error;
                 } catch (IOException error) {
                     return readPages(name, file, offset, length);
                 }

@@ -11,6 +11,8 @@ public enum FileKind {
     STAGED_BLOCKS(".staged"),
     /** Exists only as a temporary file: a block file that an operator's command is writing. */
     IMPORTED_BLOCKS(".imported"),
+    /** Stands for a block file that has moved to the object store. */
+    RELEASE_RECORD(".released"),
     INDEX(".index"),
     SUMMARY(".summary"),
     SNAPSHOT(".snapshot"),
@@ -27,7 +29,7 @@ public enum FileKind {
         return Strings.padStart(Long.toString(number), 12, '0') + suffix;
     }
 
-    String getSuffix() {
+    public String getSuffix() {
         return suffix;
     }
 }

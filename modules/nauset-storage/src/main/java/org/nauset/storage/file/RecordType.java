@@ -20,7 +20,8 @@ public enum RecordType {
     COVERAGE(14),
     EPOCH_BLOCK(15),
     INBOX_HEADS(16),
-    INBOX_LOCATORS(17);
+    INBOX_LOCATORS(17),
+    CONTENT_IDENTITY(18);
 
     private static final RecordType[] BY_CODE = values();
 

@@ -315,7 +315,7 @@ public final class StoreFiles {
             case SUMMARY ->
                 formatSubdirectory(
                         dataKind, FileGroup.decodeSummaryNumber(number).getLastNumber());
-            case SEGMENT, BLOCKS, INDEX ->
+            case SEGMENT, BLOCKS, RELEASE_RECORD, INDEX ->
                 number < firstNestedNumber
                         ? Disk.ROOT
                         : FileListing.formatSubdirectory(number / FileListing.NUMBERS_PER_SUBDIRECTORY);

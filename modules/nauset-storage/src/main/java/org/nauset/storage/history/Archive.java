@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.MountedDisk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
@@ -17,6 +18,10 @@ import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.HistoryProgress;
+import org.nauset.storage.object.CircuitBreaker;
+import org.nauset.storage.object.ObjectStorage;
+import org.nauset.storage.object.ObjectStore;
+import org.nauset.storage.object.ReleasedFileDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +49,7 @@ public final class Archive {
     private final IntegrityTracker integrity;
     private final Scrubber scrubber;
 
+    private final @Nullable ObjectArchiver archiver;
     private final TimedReads timedReads;
     private final MaintenanceLoop loop;
 
@@ -59,13 +65,19 @@ public final class Archive {
         this.context = context;
         this.data = data;
         disk = createMountedDisk(context.settings);
-        files = StoreFiles.createForBlockFiles(disk, context.settings);
+        StoreFiles localFiles = StoreFiles.createForBlockFiles(disk, context.settings);
+        ObjectStorage storage = context.settings.objectStorage();
+        CircuitBreaker store = storage == null ? null : new CircuitBreaker(storage.store());
+        files = localFiles.withDisk(addReleasedFiles(disk, context.settings, store));
+        archiver = storage == null || store == null
+                ? null
+                : new ObjectArchiver(context, storage, store, localFiles, this::findArchiverSource);
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
         integrity = new IntegrityTracker(files.getDisk());
         scrubber = new Scrubber(context, integrity, progress.archiveScrubHeight());
 
         timedReads = new TimedReads(tasks.getArchiveReadExecutor());
-        loop = new MaintenanceLoop(context, files.getDisk(), tasks::submitArchive, this::runStep);
+        loop = new MaintenanceLoop(context, files.getDisk(), step -> tasks.submitArchive(step::run), this::runStep);
         isExpected = progress.expectsArchive();
     }
 
@@ -112,8 +124,22 @@ public final class Archive {
                 && current.releaseCheck().requestRelease(height);
     }
 
+    /** The heights that the object store may supply. */
+    LongRanges getObjectHeights() {
+        return archiver == null
+                ? LongRanges.EMPTY
+                : archiver.getPossibleHeights().intersect(requiredHeights);
+    }
+
+    HistoryStatus.@Nullable ObjectStatus getObjectStatus() {
+        return archiver == null ? null : archiver.getStatus();
+    }
+
     void scheduleStep() {
         loop.scheduleStep();
+        if (archiver != null) {
+            archiver.scheduleStep();
+        }
     }
 
     boolean isExpected() {
@@ -154,6 +180,36 @@ public final class Archive {
         return new MountedDisk(Objects.requireNonNull(settings.archiveDisk()), FileKind.ARCHIVE_MARKER.formatName(0));
     }
 
+    /** Shows the files that have moved to the object store in the place of their release records. */
+    public static Disk addReleasedFiles(Disk disk, StoreSettings settings) {
+        ObjectStorage storage = settings.objectStorage();
+        return addReleasedFiles(disk, settings, storage == null ? null : storage.store());
+    }
+
+    private static Disk addReleasedFiles(Disk disk, StoreSettings settings, @Nullable ObjectStore store) {
+        ObjectStorage storage = settings.objectStorage();
+        return new ReleasedFileDisk(
+                disk, settings.genesis(), store, storage == null ? Runnable::run : storage.readAheadExecutor());
+    }
+
+    private ObjectArchiver.@Nullable Source findArchiverSource() {
+        Mount current = mount;
+        return current == null || isClosed
+                ? null
+                : new ObjectArchiver.Source(current.files(), current.supply().getDataHeights());
+    }
+
+    /** During an outage of the object store, its blocks are not fetched again: they are probably intact, and no merge could succeed. */
+    private LongRanges findFillableHeights(BlockFiles blockFiles) {
+        return archiver != null && archiver.isStoreAbsent()
+                ? requiredHeights.subtract(blockFiles
+                        .getTier()
+                        .getReadErrors()
+                        .getUnreadableHeights()
+                        .intersect(archiver.getReleasedHeights()))
+                : requiredHeights;
+    }
+
     /** Also rejects the archive of another cluster. */
     private void checkMarker() throws IOException {
         disk.checkMarker();
@@ -181,7 +237,7 @@ public final class Archive {
 
     private boolean maintainMount(Mount current) throws IOException {
         BlockTiers tiers = new BlockTiers(List.of(current.files().getTier()));
-        scrubber.runStep(tiers);
+        scrubber.runStep(tiers, archiver == null ? LongRanges.EMPTY : archiver.getReleasedHeights());
         boolean hasChecks =
                 current.releaseCheck().runStep(current.supply().getDataHeights().intersect(requiredHeights));
         tiers.updateIntegrity(integrity, requiredHeights);
@@ -229,6 +285,9 @@ public final class Archive {
         try {
             BlockIndex index = new BlockIndex(files, this::checkMarker, integrity::recordLoss);
             BlockFiles blockFiles = new BlockFiles(context, index, integrity, BlockFiles.BlockOrder.CANONICAL, 0);
+            if (archiver != null) {
+                blockFiles.setPublicationListener(archiver::markLocal);
+            }
             ArchiveSupply supply = new ArchiveSupply(context, data, root);
             return new Mount(
                     lock,
@@ -238,7 +297,7 @@ public final class Archive {
                             context,
                             blockFiles,
                             supply,
-                            () -> requiredHeights,
+                            () -> findFillableHeights(blockFiles),
                             LongRanges.from(1).subtract(requiredHeights)),
                     new ReleaseCheck(context, data, blockFiles),
                     new BlockTiers(List.of(blockFiles.getTier().decorateSource(timedReads::decorateSource))));

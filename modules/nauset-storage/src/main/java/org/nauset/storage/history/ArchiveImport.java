@@ -41,9 +41,9 @@ public final class ArchiveImport {
         fileBlockCount = settings.fileBlockCount();
         MountedDisk disk = Archive.createMountedDisk(settings);
         disk.checkMarker();
-        files = StoreFiles.createForBlockFiles(disk, settings);
+        files = StoreFiles.createForBlockFiles(Archive.addReleasedFiles(disk, settings), settings);
         files.openFile(FileKind.ARCHIVE_MARKER, 0).close();
-        lastArchivedNumber = new TreeListing(disk, FileKind.BLOCKS).findLastNumber();
+        lastArchivedNumber = new TreeListing(files.getDisk(), FileKind.BLOCKS).findLastNumber();
     }
 
     /** The files to import. */

@@ -23,7 +23,9 @@ public final class ArchiveMarker {
     public static void initializeMarker(StoreSettings settings) throws IOException {
         StoreFiles files = StoreFiles.createForBlockFiles(Objects.requireNonNull(settings.archiveDisk()), settings);
         long lastNumber = new TreeListing(files.getDisk(), FileKind.BLOCKS).findLastNumber();
-        boolean needsFormat4 = lastNumber != LongRanges.NONE && mayHoldVersion4Block(files, lastNumber);
+        long releasedNumber = new TreeListing(files.getDisk(), FileKind.RELEASE_RECORD).findLastNumber();
+        boolean needsFormat4 = releasedNumber != LongRanges.NONE
+                || (lastNumber != LongRanges.NONE && mayHoldVersion4Block(files, lastNumber));
         if (!files.hasFile(FileKind.ARCHIVE_MARKER, 0)) {
             try (Closeable _ = files.getDisk().acquireLock()) {
                 files.publishFile(
@@ -32,8 +34,9 @@ public final class ArchiveMarker {
                                 : files.createBuilder(FileKind.ARCHIVE_MARKER, 0));
             }
         } else if (needsFormat4 && files.hasOutdatedArchiveMarker()) {
-            try (Closeable _ = files.getDisk().acquireFileLock(lastNumber)) {
-                files.upgradeArchiveMarker(lastNumber);
+            long lockedNumber = Math.max(lastNumber, releasedNumber);
+            try (Closeable _ = files.getDisk().acquireFileLock(lockedNumber)) {
+                files.upgradeArchiveMarker(lockedNumber);
             }
         }
         files.openFile(FileKind.ARCHIVE_MARKER, 0).close();

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
@@ -40,6 +41,8 @@ final class BlockFiles implements Closeable {
     private final NavigableMap<Long, StagedFile> stagedFiles = new TreeMap<>();
     private volatile LongRanges stagedHeights = LongRanges.EMPTY;
 
+    private LongConsumer publicationListener = _ -> {};
+
     /** Loads the indexed files from the one of firstHeight on. */
     BlockFiles(HistoryContext context, BlockIndex index, IntegrityTracker integrity, BlockOrder order, long firstHeight)
             throws IOException {
@@ -55,6 +58,11 @@ final class BlockFiles implements Closeable {
                 (first, last) -> listing.estimateNumbers(first, last).intersect(numbers),
                 getFileNumber(firstHeight),
                 numbers.getLast());
+    }
+
+    /** listener receives the number of each file that {@link #publishFile} has written. */
+    void setPublicationListener(LongConsumer listener) {
+        publicationListener = listener;
     }
 
     BlockIndex getIndex() {
@@ -119,6 +127,7 @@ final class BlockFiles implements Closeable {
                     merged.publishTo(index);
                 }
             }
+            publicationListener.accept(number);
             tier.getReadErrors().clearHeights(fileHeights);
             files.evictDataFile(number);
         } finally {

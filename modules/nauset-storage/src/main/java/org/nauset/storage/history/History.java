@@ -65,7 +65,10 @@ public final class History {
                 context, data, archive == null ? _ -> true : archive::requestRelease, initialProgress.undeleted());
         scrubber = new Scrubber(context, data.getIntegrity(), initialProgress.dataScrubHeight());
         loop = new MaintenanceLoop(
-                context, recovered.directory().files().getDisk(), tasks::submitHistory, this::runStep);
+                context,
+                recovered.directory().files().getDisk(),
+                step -> tasks.submitHistory(step::run),
+                this::runStep);
     }
 
     /** Also true for a log that is missing, damaged or restored, because it has lost a part of its past. */
@@ -144,7 +147,7 @@ public final class History {
             Coverage stored = data.getTiers().appendTiers(archiveTiers).getCoverage();
             long storedHeight = stored.heights().getFirst();
             if (storedHeight > 0
-                    && context.unobtainableHeights.containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
+                    && getUnobtainableHeights().containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
                 return new RetainedRange(retained.firstSegment(), storedHeight, stored.firstPosition());
             }
         }
@@ -159,7 +162,7 @@ public final class History {
         if (archive != null && archiveTiers.listTiers().isEmpty()) {
             return LongRanges.EMPTY;
         }
-        return context.unobtainableHeights
+        return getUnobtainableHeights()
                 .unite(LongRanges.of(1, findFirstRequiredHeight(data.getRetained()) - 1))
                 .subtract(
                         data.getTiers().appendTiers(archiveTiers).getCoverage().heights())
@@ -194,7 +197,10 @@ public final class History {
     }
 
     public HistoryStatus getStatus() {
-        return new HistoryStatus(data.getIntegrity().getStatus(), archive == null ? null : archive.getStatus());
+        return new HistoryStatus(
+                data.getIntegrity().getStatus(),
+                archive == null ? null : archive.getStatus(),
+                archive == null ? null : archive.getObjectStatus());
     }
 
     /** Discards the unpublished blocks. The history executor must have stopped. */
@@ -203,6 +209,13 @@ public final class History {
             archive.close();
         }
         data.getBlockFiles().close();
+    }
+
+    /** The heights that neither a peer nor the object store supplies. */
+    private LongRanges getUnobtainableHeights() {
+        return archive == null
+                ? context.unobtainableHeights
+                : context.unobtainableHeights.subtract(archive.getObjectHeights());
     }
 
     private long findFirstRequiredHeight(RetainedRange retained) {
@@ -237,7 +250,7 @@ public final class History {
         if (context.nowMillis >= deferredIndexMillis) {
             data.getLog().buildDeferredIndex();
         }
-        scrubber.runStep(data.getTiers());
+        scrubber.runStep(data.getTiers(), LongRanges.EMPTY);
         data.getTiers()
                 .updateIntegrity(
                         data.getIntegrity(), LongRanges.of(data.getRetained().firstHeight(), context.tipHeight));

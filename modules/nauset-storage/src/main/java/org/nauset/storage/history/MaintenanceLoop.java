@@ -2,8 +2,8 @@ package org.nauset.storage.history;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.disk.Disk;
@@ -25,7 +25,7 @@ final class MaintenanceLoop {
 
     private final HistoryContext context;
     private final Disk disk;
-    private final Consumer<StoreTasks.DiskTask> executor;
+    private final Executor executor;
     private final StoreTasks.DiskQuery<Boolean> step;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile long scheduledMillis;
@@ -33,11 +33,7 @@ final class MaintenanceLoop {
     private volatile @Nullable String failure;
 
     /** @param step returns true if work remains */
-    MaintenanceLoop(
-            HistoryContext context,
-            Disk disk,
-            Consumer<StoreTasks.DiskTask> executor,
-            StoreTasks.DiskQuery<Boolean> step) {
+    MaintenanceLoop(HistoryContext context, Disk disk, Executor executor, StoreTasks.DiskQuery<Boolean> step) {
         this.context = context;
         this.disk = disk;
         this.executor = executor;
@@ -48,7 +44,7 @@ final class MaintenanceLoop {
         if (context.nowMillis >= retryMillis && !isScheduled.get()) {
             scheduledMillis = context.nowMillis;
             if (!isScheduled.getAndSet(true)) {
-                executor.accept(this::runStep);
+                executor.execute(this::runStep);
             }
         }
     }

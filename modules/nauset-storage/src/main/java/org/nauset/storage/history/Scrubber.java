@@ -39,7 +39,7 @@ final class Scrubber {
         return scrubbedHeight;
     }
 
-    void runStep(BlockTiers tiers) {
+    void runStep(BlockTiers tiers, LongRanges skippedHeights) {
         currentFiles.keySet().retainAll(tiers.listTiers());
         long stepNanos = context.getNowNanos();
         if (!hasStarted) {
@@ -47,7 +47,7 @@ final class Scrubber {
             pauseReads(context.settings.scrubPauseMillis());
         }
         while (rateLimiter.hasTokens(stepNanos)) {
-            LongRanges heights = tiers.getHeights();
+            LongRanges heights = tiers.getHeights().subtract(skippedHeights);
             scrubbedHeight =
                     Math.max(0, scrubbedHeight == 0 ? heights.getLast() : heights.findPrevious(scrubbedHeight - 1));
             if (scrubbedHeight == 0) {

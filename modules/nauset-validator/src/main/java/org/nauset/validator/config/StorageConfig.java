@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.s3.S3Config;
 import org.nauset.storage.StoreSettings;
 
 /**
@@ -13,12 +14,14 @@ import org.nauset.storage.StoreSettings;
  *
  * @param retentionBytes the size above which the oldest blocks leave dataDirectory, or StoreSettings.UNLIMITED_RETENTION
  * @param archiveDirectory receives every block from archiveFirstHeight on; null if there is no archive
+ * @param objectStore receives the archive's complete files, or null
  * @param minFreeDiskBytes the free space below which submissions are refused
  */
 public record StorageConfig(
         Path dataDirectory,
         long retentionBytes,
         @Nullable Path archiveDirectory,
+        @Nullable S3Config objectStore,
         long archiveFirstHeight,
         long minFreeDiskBytes,
         long blockCacheBytes,
@@ -38,11 +41,16 @@ public record StorageConfig(
         if (archiveDirectory == null && config.hasKey("archive_first_height")) {
             throw config.createError("archive_first_height", "has no effect without archive_directory");
         }
+        S3Config objectStore = S3Config.read(config);
+        if (archiveDirectory == null && objectStore != null) {
+            throw config.createError("archive_url", "needs archive_directory, for the indexes and the newest files");
+        }
         return new StorageConfig(
                 dataDirectory,
                 config.getLong(
                         "retention_bytes", StoreSettings.UNLIMITED_RETENTION, MIN_RETENTION_BYTES, Long.MAX_VALUE),
                 archiveDirectory,
+                objectStore,
                 config.getLong("archive_first_height", 1, 1, ByteReader.MAX_COUNTER),
                 config.getLong("min_free_disk_bytes", StoreSettings.DEFAULT_MIN_FREE_DISK_BYTES, 0, Long.MAX_VALUE),
                 config.getLong("block_cache_bytes", StoreSettings.DEFAULT_BLOCK_CACHE_BYTES, 1L << 20, 1L << 40),
@@ -72,6 +80,7 @@ public record StorageConfig(
                 .withRetention(
                         retentionBytes,
                         archiveDirectory == null ? null : new ArchiveDisk(archiveDirectory, dataDirectory))
+                .withObjectStorage(objectStore == null ? null : ObjectStorages.createStorage(objectStore, genesis))
                 .withArchiveFirstHeight(archiveFirstHeight)
                 .withMinFreeDiskBytes(minFreeDiskBytes)
                 .withScrub(scrubBytesPerSecond, defaults.scrubPauseMillis());

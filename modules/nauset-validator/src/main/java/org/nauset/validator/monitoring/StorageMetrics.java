@@ -12,6 +12,8 @@ public final class StorageMetrics {
     private static final HistoryStatus.ArchiveStatus NO_ARCHIVE =
             new HistoryStatus.ArchiveStatus(null, 0, -1, new IntegrityStatus(0, 0, 0, 0, 0, 0));
 
+    private static final HistoryStatus.ObjectStatus NO_OBJECT_STORE = new HistoryStatus.ObjectStatus(null, 0, 0, 0, 0);
+
     private StorageMetrics() {}
 
     public static void register(MetricRegistry metrics, LogStore store) {
@@ -35,9 +37,35 @@ public final class StorageMetrics {
                 "Free space in the archive directory.",
                 () -> archive.get().freeBytes() >= 0 ? archive.get().freeBytes() : Double.NaN);
         registerIntegrity(metrics, () -> store.getHistoryStatus().data(), "directory", "data");
+        registerObjects(
+                metrics,
+                () -> Objects.requireNonNullElse(store.getHistoryStatus().objects(), NO_OBJECT_STORE));
         if (hasArchive) {
             registerIntegrity(metrics, () -> archive.get().integrity(), "directory", "archive");
         }
+    }
+
+    private static void registerObjects(MetricRegistry metrics, Supplier<HistoryStatus.ObjectStatus> status) {
+        metrics.addGauge(
+                "object_store_failing",
+                "1 while the object store is absent or hung, a transfer fails, or an object is damaged.",
+                () -> status.get().problem() == null ? 0 : 1);
+        metrics.addGauge(
+                "object_store_lag_files",
+                "Complete block files of the archive that are not uploaded.",
+                () -> status.get().lagFileCount());
+        metrics.addGauge(
+                "object_store_released_files",
+                "Block files that exist only in the object store.",
+                () -> status.get().releasedFileCount());
+        metrics.addCounter(
+                "object_store_uploaded_bytes",
+                "Compressed bytes written to the object store.",
+                () -> status.get().uploadedBytes());
+        metrics.addCounter(
+                "object_store_downloaded_bytes",
+                "Compressed bytes read from the object store.",
+                () -> status.get().downloadedBytes());
     }
 
     private static void registerIntegrity(MetricRegistry metrics, Supplier<IntegrityStatus> status, String... labels) {

@@ -14,9 +14,8 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogReader;
-import org.nauset.storage.disk.Disk;
-import org.nauset.storage.disk.LocalDisk;
 import org.nauset.validator.api.TimeSearch;
+import org.nauset.validator.config.ObjectStorages;
 
 /** A validator's data directory, its archive directory, or both. */
 final class StoredSource implements ExportSource {
@@ -26,8 +25,7 @@ final class StoredSource implements ExportSource {
 
     StoredSource(Genesis genesis, List<Path> directories) {
         verifier = new ReceiptVerifier(genesis);
-        reader = LogReader.open(
-                genesis, directories.stream().<Disk>map(LocalDisk::new).toList());
+        reader = ObjectStorages.openReader(genesis, directories);
         heights = reader.readStoredHeights();
     }
 

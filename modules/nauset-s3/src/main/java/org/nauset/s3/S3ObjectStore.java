@@ -1,0 +1,217 @@
+package org.nauset.s3;
+
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.TextFiles;
+import org.nauset.storage.object.ObjectDamageException;
+import org.nauset.storage.object.ObjectStore;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/**
+ * An S3 bucket with static credentials. Every setting that the SDK would take from the environment, a profile or instance metadata
+ * is explicit, and the only source of connections refuses any host but the endpoint. It follows no redirect and uses no proxy.
+ */
+public final class S3ObjectStore implements ObjectStore {
+    /** For a connection, each read from it, and a whole GET of one frame. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** An upload also gets a second per MiB. The store may respond only when it has replicated the object. */
+    private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final int MAX_ATTEMPT_COUNT = 2;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** A subdirectory has 20,000 objects. */
+    private static final int MAX_LISTED_COUNT = 100_000;
+
+    private static final int MAX_PAGE_COUNT = 1000;
+
+    private final S3Config config;
+
+    /** Loading the SDK takes about a second, which the first caller pays, and not a validator's start. */
+    private final Supplier<S3Client> client = Suppliers.memoize(() -> createClient(REQUEST_TIMEOUT));
+
+    private final Supplier<S3Client> uploadClient = Suppliers.memoize(() -> createClient(UPLOAD_TIMEOUT));
+
+    private final Supplier<AwsCredentials> credentials;
+
+    /** Checks the credentials file. It is read again every ten seconds, so a rotation needs no restart. */
+    public S3ObjectStore(S3Config config) {
+        this.config = config;
+        credentials = Suppliers.memoizeWithExpiration(this::readCredentials, Duration.ofSeconds(10));
+        AwsCredentials _ = credentials.get();
+    }
+
+    @Override
+    public Bytes readRange(String key, long offset, int length) throws IOException {
+        try {
+            return client.get()
+                    .getObject(
+                            request -> request.bucket(config.bucket())
+                                    .key(config.keyPrefix() + key)
+                                    .range("bytes=" + offset + "-" + (offset + length - 1)),
+                            (_, body) -> {
+                                byte[] content = new byte[length];
+                                int readBytes = body.readNBytes(content, 0, length);
+                                if (body.read() >= 0) {
+                                    body.abort();
+                                    throw new IOException("the response exceeds the requested length=" + length);
+                                }
+                                return Bytes.wrap(content).slice(0, readBytes);
+                            });
+        } catch (NoSuchKeyException exception) {
+            throw new ObjectDamageException(key, "is missing");
+        } catch (RuntimeException exception) {
+            if (exception instanceof AwsServiceException refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+                return Bytes.EMPTY;
+            }
+            throw createFailure("GET", exception);
+        }
+    }
+
+    @Override
+    public void putObject(String key, long sizeBytes, Bytes md5, Supplier<InputStream> content) throws IOException {
+        try {
+            uploadClient
+                    .get()
+                    .putObject(
+                            request -> request.bucket(config.bucket())
+                                    .key(config.keyPrefix() + key)
+                                    .contentMD5(Base64.getEncoder().encodeToString(md5.toByteArray()))
+                                    .overrideConfiguration(override ->
+                                            override.apiCallTimeout(UPLOAD_TIMEOUT.plusSeconds(sizeBytes >> 20))),
+                            RequestBody.fromContentProvider(content::get, sizeBytes, "application/zstd"));
+        } catch (RuntimeException exception) {
+            throw createFailure("PUT", exception);
+        }
+    }
+
+    @Override
+    public List<String> listNames(String prefix) throws IOException {
+        String fullPrefix = config.keyPrefix() + prefix;
+        List<String> keys = new ArrayList<>();
+        int pageCount = 0;
+        try {
+            for (ListObjectsV2Response page : client.get()
+                    .listObjectsV2Paginator(request ->
+                            request.bucket(config.bucket()).prefix(fullPrefix).delimiter("/"))) {
+                page.contents().forEach(object -> keys.add(object.key()));
+                page.commonPrefixes().forEach(common -> keys.add(common.prefix()));
+                if (keys.size() > MAX_LISTED_COUNT || ++pageCount > MAX_PAGE_COUNT) {
+                    throw new IOException("the listing of prefix=" + fullPrefix + " exceeds maxNameCount="
+                            + MAX_LISTED_COUNT + " or maxPageCount=" + MAX_PAGE_COUNT);
+                }
+            }
+            return keys.stream()
+                    .filter(key -> key.startsWith(fullPrefix))
+                    .map(key -> key.substring(fullPrefix.length()).replace("/", ""))
+                    .toList();
+        } catch (RuntimeException exception) {
+            throw createFailure("LIST", exception);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return config.formatUrl();
+    }
+
+    private S3Client createClient(Duration timeout) {
+        return S3Client.builder()
+                .endpointOverride(config.endpoint())
+                .region(Region.of(config.region()))
+                .credentialsProvider(credentials::get)
+                .defaultsMode(DefaultsMode.STANDARD)
+                .dualstackEnabled(false)
+                .fipsEnabled(false)
+                .crossRegionAccessEnabled(false)
+                .disableS3ExpressSessionAuth(true)
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(
+                        service -> service.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+                .overrideConfiguration(override -> override.defaultProfileFile(
+                                ProfileFile.aggregator().build())
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .build())
+                        .apiCallTimeout(timeout))
+                .httpClient(UrlConnectionHttpClient.create(uri -> openConnection(uri, timeout)))
+                .build();
+    }
+
+    private HttpURLConnection openConnection(URI uri, Duration readTimeout) {
+        URI endpoint = config.endpoint();
+        try {
+            if (!uri.getScheme().equals(endpoint.getScheme())
+                    || !uri.getHost().equals(endpoint.getHost())
+                    || findPort(uri) != findPort(endpoint)) {
+                throw new IOException("host=" + uri.getHost() + " is not that of archive_url");
+            }
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setInstanceFollowRedirects(false);
+            connection.setConnectTimeout((int) REQUEST_TIMEOUT.toMillis());
+            connection.setReadTimeout((int) readTimeout.toMillis());
+            return connection;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static int findPort(URI uri) throws IOException {
+        return uri.getPort() >= 0 ? uri.getPort() : uri.toURL().getDefaultPort();
+    }
+
+    private AwsCredentials readCredentials() {
+        TextFiles.findPermissionError(config.credentialsFile()).ifPresent(error -> {
+            throw new ConfigException(config.credentialsFile(), error);
+        });
+        ConfigFile file = ConfigFile.read(config.credentialsFile());
+        String accessKeyId = readSecret(file, "access_key_id");
+        String secretAccessKey = readSecret(file, "secret_access_key");
+        file.rejectUnknownKeys();
+        return AwsBasicCredentials.create(accessKeyId, secretAccessKey);
+    }
+
+    private static String readSecret(ConfigFile file, String key) {
+        if (file.getString(key).isBlank()) {
+            throw file.createError(key, "is empty");
+        }
+        return file.getString(key);
+    }
+
+    /** Omits the request ID, so that a repeated failure has the same message and is logged once. */
+    private IOException createFailure(String operation, RuntimeException cause) {
+        String problem = cause instanceof AwsServiceException refusal
+                ? "status=" + refusal.statusCode() + ", errorCode="
+                        + String.valueOf(refusal.awsErrorDetails().errorCode()).replaceAll("\\W", "")
+                : cause.getMessage();
+        return new IOException(operation + " at archive_url=" + this + " failed: " + problem, cause);
+    }
+}

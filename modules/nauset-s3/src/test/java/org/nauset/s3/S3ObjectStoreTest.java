@@ -1,0 +1,192 @@
+package org.nauset.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.RestoreSystemProperties;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.file.ConfigFile;
+import org.nauset.storage.object.ObjectDamageException;
+
+/** Responses that a real server does not give on request. checks/archive/object_storage.py uses a real one. */
+class S3ObjectStoreTest {
+    private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+    private final List<String> otherServerRequests = new CopyOnWriteArrayList<>();
+
+    @TempDir
+    Path directory;
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+        assertThat(otherServerRequests).isEmpty();
+    }
+
+    /** Every endpoint that the properties name is a server of this test. */
+    @Test
+    @RestoreSystemProperties
+    void ignoresTheEndpointsAndCredentialsOfTheEnvironment() throws IOException {
+        String otherUrl = startOtherServer();
+        List.of("aws.endpointUrl", "aws.endpointUrlS3", "aws.ec2MetadataServiceEndpoint")
+                .forEach(name -> System.setProperty(name, otherUrl));
+        System.setProperty("aws.defaultsMode", "auto");
+        System.setProperty("aws.accessKeyId", "other-id");
+        System.setProperty("aws.secretAccessKey", "other-secret");
+        List<String> requests = new CopyOnWriteArrayList<>();
+        S3ObjectStore store = createStore(exchange -> {
+            requests.add(exchange.getRequestURI() + " "
+                    + exchange.getRequestHeaders().getFirst("Range") + " "
+                    + exchange.getRequestHeaders().getFirst("Authorization"));
+            sendResponse(exchange, 206, "abc");
+        });
+
+        assertThat(store.readRange("key", 10, 5)).isEqualTo(Bytes.wrap("abc".getBytes(UTF_8)));
+
+        assertThat(requests)
+                .isNotEmpty()
+                .allMatch(request ->
+                        request.startsWith("/bucket/prefix/key bytes=10-14 AWS4-HMAC-SHA256 Credential=file-id/"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {301, 302, 307})
+    void followsNoRedirect(int status) throws IOException {
+        String otherUrl = startOtherServer();
+        S3ObjectStore store = createStore(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.getResponseHeaders().add("Location", otherUrl + "/bucket/key");
+            sendResponse(exchange, status, "<Error><Code>Redirect</Code></Error>");
+        });
+
+        assertThatThrownBy(() -> store.readRange("key", 0, 5)).hasMessageContaining("status=" + status);
+        assertThatThrownBy(() -> store.listNames("a/")).hasMessageContaining("status=" + status);
+        assertThatThrownBy(() -> store.putObject("key", 1, Bytes.EMPTY, () -> new ByteArrayInputStream(new byte[1])))
+                .isInstanceOf(IOException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"404, NoSuchKey, true", "404, NoSuchBucket, false", "403, AccessDenied, false", "503, SlowDown, false"})
+    void onlyAMissingKeyIsDamage(int status, String code, boolean isDamage) throws IOException {
+        S3ObjectStore store =
+                createStore(exchange -> sendResponse(exchange, status, "<Error><Code>" + code + "</Code></Error>"));
+
+        assertThatThrownBy(() -> store.readRange("key", 0, 5))
+                .isExactlyInstanceOf(isDamage ? ObjectDamageException.class : IOException.class);
+    }
+
+    @Test
+    void refusesAResponseThatIgnoresTheRange() throws IOException {
+        S3ObjectStore store = createStore(exchange -> sendResponse(exchange, 200, "the whole object"));
+
+        assertThatThrownBy(() -> store.readRange("key", 4, 5)).hasMessageContaining("exceeds the requested length=5");
+    }
+
+    @Test
+    void abandonsAResponseThatStops() throws IOException {
+        S3ObjectStore store = createStore(exchange -> {
+            exchange.sendResponseHeaders(206, 5);
+            exchange.getResponseBody().write(1);
+            exchange.getResponseBody().flush();
+        });
+
+        assertThatThrownBy(() -> store.readRange("key", 0, 5)).isExactlyInstanceOf(IOException.class);
+    }
+
+    @Test
+    void listsEveryPage() throws IOException {
+        S3ObjectStore store = createStore(exchange -> sendResponse(
+                exchange,
+                200,
+                exchange.getRequestURI().getQuery().contains("continuation-token=next")
+                        ? "<ListBucketResult><CommonPrefixes><Prefix>prefix/a/sub/</Prefix></CommonPrefixes></ListBucketResult>"
+                        : "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
+                                + "<Contents><Key>prefix/a/file</Key></Contents></ListBucketResult>"));
+
+        assertThat(store.listNames("a/")).containsExactly("file", "sub");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "s3://bucket/prefix, expected https://HOST",
+        "https://store.example, invalid bucket",
+        "https://store.example/Bucket, invalid bucket",
+        "https://store.example/bucket--usw2-az1--x-s3, invalid bucket",
+        "https://store.example/bucket/../other, invalid bucket",
+        "https://store.example/bucket?x=1, expected https://HOST",
+        "https://id:s3cret@store.example/bucket, expected https://HOST",
+        "https://id:s3cret @store.example/bucket, not a URL",
+        "http://store.example/bucket, unencrypted"
+    })
+    void namesAnInvalidUrlWithoutQuotingIt(String url, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(url))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContainingAll("archive_url", expectedMessage)
+                .hasMessageNotContaining("s3cret");
+    }
+
+    @Test
+    void refusesCredentialsThatOthersCanRead() throws IOException {
+        S3Config config = readConfig(startOtherServer() + "/bucket/");
+        assertThat(config.keyPrefix()).isEmpty();
+        Files.setPosixFilePermissions(config.credentialsFile(), PosixFilePermissions.fromString("rw-r--r--"));
+
+        assertThatThrownBy(() -> new S3ObjectStore(config)).hasMessageContaining("chmod 600");
+    }
+
+    private S3ObjectStore createStore(HttpHandler handler) throws IOException {
+        return new S3ObjectStore(readConfig(startServer(handler) + "/bucket/prefix"));
+    }
+
+    private S3Config readConfig(String url) throws IOException {
+        Files.setPosixFilePermissions(
+                Files.writeString(
+                        directory.resolve("s3.toml"), "access_key_id = 'file-id'\nsecret_access_key = 'file-secret'\n"),
+                PosixFilePermissions.fromString("rw-------"));
+        return S3Config.read(ConfigFile.read(Files.writeString(
+                directory.resolve("store.toml"),
+                "archive_url = '" + url + "'\narchive_credentials_file = 's3.toml'\n")));
+    }
+
+    private String startOtherServer() throws IOException {
+        return startServer(exchange -> {
+            otherServerRequests.add(exchange.getRequestURI().toString());
+            sendResponse(exchange, 404, "unexpected");
+        });
+    }
+
+    private String startServer(HttpHandler handler) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.start();
+        servers.add(server);
+        return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            byte[] content = body.getBytes(UTF_8);
+            exchange.sendResponseHeaders(status, content.length);
+            exchange.getResponseBody().write(content);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package org.nauset.storage.object;
+
+import java.io.IOException;
+import java.util.List;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.disk.Disk;
+
+/** An object's key is the cluster ID, the file's path in an archive and ".zst". So clusters can share a URL. */
+public final class ObjectNames {
+    private static final String SUFFIX = ".zst";
+
+    private final String clusterPrefix;
+
+    public ObjectNames(Genesis genesis) {
+        clusterPrefix = genesis.computeSigningContext().clusterId().toHex() + "/";
+    }
+
+    public String formatKey(String path) {
+        return clusterPrefix + path + SUFFIX;
+    }
+
+    /** Like {@link Disk#listFiles}. */
+    List<String> listFiles(ObjectStore store, String subdirectory) throws IOException {
+        return subdirectory.equals(Disk.ROOT)
+                ? store.listNames(clusterPrefix)
+                : store.listNames(clusterPrefix + subdirectory + "/").stream()
+                        .filter(name -> name.endsWith(SUFFIX))
+                        .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+                        .toList();
+    }
+}

@@ -1,0 +1,359 @@
+package org.nauset.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.storage.MemoryObjectStore.Fault;
+import org.nauset.storage.history.HistoryStatus;
+import org.nauset.storage.object.ObjectStorage;
+
+class ObjectStorageTest extends StoreTestBase {
+    private final MemoryObjectStore objectStore = new MemoryObjectStore();
+
+    /** While it is set, the transfer executor hangs and only queues its tasks. */
+    private List<Runnable> heldTransfers;
+
+    private long forgedHeight;
+
+    @Test
+    void servesReleasedBlocksFromTheStore() throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+
+        assertThat(getObjectStatus().problem()).isNull();
+        assertThat(getObjectStatus().lagFileCount()).isZero();
+        assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(15);
+        assertThat(getObjectStatus().releasedFileCount())
+                .isEqualTo(30 - archiveDisk.listNames(".blocks").size());
+        fixture.assertStored(1, 305);
+
+        int putCount = objectStore.putCount;
+        fixture.restartStore();
+        fixture.advanceTime(SCRUB_MILLIS);
+        fixture.assertStored(1, 305);
+        assertThat(objectStore.putCount).isEqualTo(putCount);
+        assertThat(getArchiveStatus().integrity().readErrorCount()).isZero();
+    }
+
+    @Test
+    void servesInboxesAndBlocksThatSpanFrames() throws IOException {
+        fixture = new TestStore(dataDisk, initializeObjects(1), new TestLedger(1, 20, 2, 30_000).withInboxes(8));
+        fixture.runRounds(1, 205);
+
+        assertThat(objectStore.objects.get(objectStore.findKey(1, ".blocks"))).hasSizeGreaterThan(1 << 20);
+        assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(5);
+        fixture.assertStored(1, 205);
+        for (long ordinal = 0; ordinal < 20; ordinal++) {
+            assertThat(fixture.getArchive().readInboxSlice(3, ordinal).entries())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void keepsFilesWhileTheDataDirectoryHasTheirBlocks() throws IOException {
+        openStore(initializeObjects(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 35);
+
+        assertThat(archiveDisk.listNames(".released")).isEmpty();
+        assertThat(objectStore.objects).hasSize(6);
+        byte[] object = objectStore.objects.get(objectStore.findKey(1, ".blocks"));
+        try (InputStream content = new ZstdInputStream(new ByteArrayInputStream(object))) {
+            assertThat(archiveDisk.directory.resolve("00000000/000000000001.blocks"))
+                    .hasBinaryContent(content.readAllBytes());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void releasesNothingToAFaultyStore(Fault fault) throws IOException {
+        objectStore.fault = fault;
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+
+        assertThat(archiveDisk.listNames(".released")).isEmpty();
+        assertThat(getObjectStatus().problem()).isNotNull();
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(150);
+        fixture.assertStored(1, 305);
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(30_000);
+        assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(15);
+        assertThat(getObjectStatus().problem()).isNull();
+        fixture.assertStored(1, 305);
+    }
+
+    @Test
+    void hungStoreDelaysNeitherArchivingNorRetention() {
+        heldTransfers = new ArrayList<>();
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 405);
+
+        assertThat(heldTransfers).hasSize(1);
+        assertThat(getObjectStatus().problem()).contains("has not returned");
+        assertThat(getObjectStatus().lagFileCount()).isEqualTo(40);
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(250);
+        fixture.assertStored(1, 405);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ABSENT", "FLIPS_READS", "EMPTY"})
+    void failedReadsNeitherPruneNorDropABlock(Fault fault) {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        fixture.restartStore();
+        fixture.advanceTime(100);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 150));
+
+        objectStore.fault = fault;
+        for (long height = 1; height <= 50; height++) {
+            assertThat(fixture.getArchive().readBlock(height)).isNull();
+        }
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertNothingIsPruned();
+        assertThat(fixture.getArchive().hasUnreadableBlocks()).isTrue();
+        assertThat(getObjectStatus().problem()).isNotNull();
+        assertThat(getArchiveStatus().integrity().damagedBlockCount()).isZero();
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(40_000);
+        fixture.assertStored(1, 305);
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @Test
+    void outageCostsOneRequestAndNoFetchFromPeers() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+
+        objectStore.fault = Fault.ABSENT;
+        objectStore.readCount = 0;
+        for (long height = 1; height <= 50; height++) {
+            assertThat(fixture.getArchive().readBlock(height)).isNull();
+        }
+        fixture.advanceTime(5000);
+
+        assertThat(objectStore.readCount).isEqualTo(1);
+        assertThat(getGaps().archiveHeights()).isEqualTo(LongRanges.EMPTY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deleted", "flipped", "swapped"})
+    void replacesADamagedObjectFromPeers(String fault) throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        String key = objectStore.findKey(2, ".blocks");
+        byte[] original = objectStore.objects.get(key).clone();
+        switch (fault) {
+            case "deleted" -> objectStore.objects.remove(key);
+            case "flipped" -> objectStore.objects.get(key)[original.length / 2] ^= 1;
+            default -> objectStore.objects.put(key, objectStore.objects.get(objectStore.findKey(3, ".blocks")));
+        }
+
+        assertThat(fixture.getArchive().readBlock(25)).isNull();
+        fixture.advanceTime(200);
+        assertThat(getObjectStatus().problem()).contains("missing or damaged");
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(20, 29));
+        fixture.advanceTime(30_000);
+
+        fixture.assertStored(1, 305);
+        if (fault.equals("swapped")) {
+            assertThat(getObjectStatus().problem()).contains("holds other blocks");
+            objectStore.objects.remove(key);
+            fixture.advanceTime(30_000);
+        }
+        assertThat(objectStore.objects.get(key)).isEqualTo(original);
+        assertThat(archiveDisk.directory.resolve("00000000/000000000002.blocks"))
+                .doesNotExist();
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @Test
+    void samplingFindsLostObjectsThatNobodyReads() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        objectStore.objects.clear();
+
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(getObjectStatus().problem()).contains("missing or damaged");
+        assertThat(getGaps().archiveHeights().isEmpty()).isFalse();
+    }
+
+    @Test
+    void restoresTheHistoryAfterTheLossOfBothVolumes() throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 300);
+        archiveDisk = createDisk("new-archive");
+        objectStore.fault = Fault.ABSENT;
+        replaceDataDisk(initializeObjects(1), 300);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 299));
+        fixture.runRounds(301, 505);
+        assertNothingIsPruned();
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(30_000);
+
+        fixture.assertStored(1, 299);
+        assertThat(archiveDisk.directory.resolve("00000000/000000000000.released"))
+                .exists();
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @Test
+    void neitherUploadsNorRestoresAnInvalidSignature() {
+        forgedHeight = 25;
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 60);
+        assertThat(getObjectStatus().problem()).contains("signature at height=25");
+        assertThat(getObjectStatus().lagFileCount()).isEqualTo(1);
+
+        forgedHeight = 15;
+        archiveDisk = createDisk("new-archive");
+        replaceDataDisk(initializeObjects(1), 100);
+        fixture.advanceTime(1000);
+        assertThat(getObjectStatus().problem()).contains("signature at height=15");
+        assertThat(fixture.getArchive().getStoredHeights())
+                .isEqualTo(LongRanges.of(1, 9).unite(LongRanges.of(30, 59)));
+    }
+
+    @Test
+    void neverReplacesTheObjectsOfAnotherHistory() throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 205);
+        closeStore();
+        Map<String, byte[]> firstObjects = new TreeMap<>(objectStore.objects);
+
+        archiveDisk = createDisk("other-archive");
+        heldTransfers = new ArrayList<>();
+        fixture = new TestStore(createDisk("other-data"), initializeObjects(1), new TestLedger(2));
+        fixture.runRounds(1, 205);
+        Runnable transfer = heldTransfers.getFirst();
+        heldTransfers = null;
+        transfer.run();
+        fixture.advanceTime(30_000);
+
+        assertThat(objectStore.objects).containsExactlyEntriesOf(firstObjects);
+        assertThat(archiveDisk.listNames(".released")).isEmpty();
+        assertThat(getObjectStatus().problem()).contains("holds other blocks");
+    }
+
+    @Test
+    void repairsADamagedFileInsteadOfUploadingIt() throws IOException {
+        objectStore.fault = Fault.ABSENT;
+        openStore(initializeObjects(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 35);
+        archiveDisk.flipBit("00000000/000000000001.blocks", 1000);
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(15_000);
+
+        assertThat(getArchiveStatus().integrity().repairedBlockCount()).isEqualTo(1);
+        assertThat(getObjectStatus().problem()).isNull();
+        assertReadableOffline(openReader(), 29);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"index", "released"})
+    void survivesTheDamageOrLossOfALocalRecord(String suffix) throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        Files.write(archiveDisk.directory.resolve("00000000/000000000001." + suffix), new byte[0]);
+        Files.delete(archiveDisk.directory.resolve("00000000/000000000002." + suffix));
+
+        fixture.restartStore();
+        fixture.advanceTime(2 * SCRUB_MILLIS);
+
+        fixture.assertStored(1, 305);
+    }
+
+    @Test
+    void releasedBlocksStayRetainedWithoutTheSetting() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+
+        openStore(initializeArchive(1));
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 150));
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertThat(fixture.getArchive().readBlock(5)).isNull();
+        assertNothingIsPruned();
+        assertThatThrownBy(() ->
+                        LogReader.open(TestStore.SETTINGS, List.of(archiveDisk)).readBlock(5))
+                .hasMessageContaining("archive_url");
+
+        openStore(initializeObjects(1));
+        fixture.advanceTime(100);
+        fixture.assertStored(1, 305);
+    }
+
+    @Test
+    void offlineReaderReadsTheStoreWithAndWithoutTheDirectories() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+
+        assertReadableOffline(openReader(), 299);
+        assertReadableOffline(openReader(archiveDisk), 299);
+        assertReadableOffline(openReader(dataDisk), 305);
+        assertReadableOffline(openReader(dataDisk, archiveDisk), 305);
+    }
+
+    private void assertReadableOffline(LogReader reader, long lastHeight) {
+        assertThat(reader.getFirstExpectedHeight()).isEqualTo(1);
+        assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, lastHeight));
+        for (long height = 1; height <= lastHeight; height++) {
+            CertifiedBlock block = fixture.ledger.getBlock(height);
+            assertThat(reader.readBlock(height).checkpoint()).isEqualTo(block.checkpoint());
+            if (!block.entries().isEmpty()) {
+                assertThat(reader.findBlock(block.getHeader().firstPosition()).getHeight())
+                        .isEqualTo(height);
+            }
+        }
+    }
+
+    private void assertNothingIsPruned() {
+        assertThat(fixture.getArchive().getFirstRetainedPosition()).isZero();
+        assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(1);
+        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.EMPTY);
+    }
+
+    private LogReader openReader(TestDisk... disks) {
+        return LogReader.open(TestStore.SETTINGS.withObjectStorage(createStorage()), List.of(disks));
+    }
+
+    private StoreSettings initializeObjects(long retentionBytes) {
+        return initializeArchive(retentionBytes).withObjectStorage(createStorage());
+    }
+
+    private ObjectStorage createStorage() {
+        return new ObjectStorage(
+                objectStore,
+                checkpoint -> checkpoint.header().height() != forgedHeight,
+                task -> {
+                    if (heldTransfers != null) {
+                        heldTransfers.add(task);
+                    } else {
+                        task.run();
+                    }
+                },
+                Runnable::run);
+    }
+
+    private HistoryStatus.ObjectStatus getObjectStatus() {
+        return fixture.getStore().getHistoryStatus().objects();
+    }
+}

@@ -81,11 +81,12 @@ public record BlockReply(long requestId, List<Part> parts) implements PeerMessag
         return Type.BLOCK_REPLY;
     }
 
-    /** An upper bound, so that the buffer never doubles. */
+    /** An upper bound, so that the buffer never doubles. The sizes in a header that is not verified yet may have any value. */
     @Override
     public int estimateEncodedBytes() {
-        return Math.toIntExact(PART_OVERHEAD_BYTES
-                + parts.stream().mapToLong(part -> estimatePartBytes(part)).sum());
+        long sizeBytes = PART_OVERHEAD_BYTES
+                + parts.stream().mapToLong(part -> estimatePartBytes(part)).sum();
+        return Math.clamp(sizeBytes, PART_OVERHEAD_BYTES, MAX_FRAME_BYTES);
     }
 
     /** An upper bound on the encoded size of a part without its control records. */

@@ -79,6 +79,13 @@ benchmark also holds 36 rounds for a part of every 20 s, for 40 s.
 The logs also show seven mixed collections in a row that free almost nothing and delay the next marking by 15 s. Ending them sooner was expected to help, and did not in the
 benchmark. The price of the higher threshold is up to 190 MB more garbage under any load.
 
+## Trees that exceed a slab
+
+A later run, still with the old options, finalized 329,000/s. A validator held about 950 MB after each marking, but the median heap after a young collection was
+1.6 GB and the highest 2.4 GB, because humongous regions were no longer reclaimed between markings. The inferred cause: from about 55,000 entries on, a tree exceeded the slabs
+of `RecentBlocks`, which then kept the original for 3 s, in two regions. Such a tree is now copied into a larger slab that is reused. With blocks of 66,560 entries and the
+new options, the benchmark's highest heap was 643 and 607 MB against 684 and 679, with equal pauses. Neither change has run on hosts.
+
 ## The forced collection
 
 The 7.3 s of pauses were largely the validator's own full collections, which it [ran above 1 GiB](jvm-settings.md#survivor-regions) to make

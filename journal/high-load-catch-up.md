@@ -33,6 +33,19 @@ These follow from arithmetic at 400,000/s, and their gains were not measured sin
 | A source's cache held two such blocks, so appends could evict the one that it was serving, which it then read and hashed for each part | Read blocks have their own cache, which keeps one of any size |
 | A source summed the sizes of all entries for each part | The header has that sum |
 
+## On hosts
+
+64 hosts, offered 400,000/s for 35 s after a warm-up of 30 s; one run each. Other changes also lie between the two commits, and hosts differ between runs.
+
+| | Before | After |
+|---|---|---|
+| Final per second; p99 | 263,000; 8.3 s | 329,000; 3.0 s |
+| Validators that installed a snapshot | 9, up to seven times | None |
+| Cores of the median validator; of them, for serving and verifying blocks | 2.31; 0.09 | 2.32; 0.00 |
+
+No validator fell behind in the second run, so the rejoin itself is shown only in simulation. Neither run's orders were compared, because the validators' reports were missing.
+In the second, all validators limited credit for their uplinks, and the median one wrote 113 MB/s.
+
 ## On processes
 
 Four validators on four busy vCPUs, 64 MB/s in payloads of 16 KB, data in memory, and no start-up cache; one run. A validator that was down for 20 s installed one

@@ -24,6 +24,9 @@ final class RecentBlocks {
     /** With its object header, one region of a validator's heap. */
     private static final int SLAB_BYTES = (8 << 20) - 64;
 
+    /** A tree above the usual slab gets a larger one, for this many of its size. */
+    private static final int LARGE_TREES_PER_SLAB = 3;
+
     private static final class Slab {
         final byte[] bytes;
         int usedBytes;
@@ -80,13 +83,16 @@ final class RecentBlocks {
 
     private MerkleTree copyTree(CertifiedBlock block) {
         MerkleTree tree = block.tree();
-        if (tree.getSizeBytes() > slabBytes) {
+        if (!fitsSlab(tree.getSizeBytes())) {
             return tree;
         }
-        if (slabs.isEmpty() || slabs.getLast().usedBytes + tree.getSizeBytes() > slabBytes) {
-            slabs.add(spareSlab == null ? new Slab(slabBytes) : spareSlab);
+        if (slabs.isEmpty() || slabs.getLast().usedBytes + tree.getSizeBytes() > slabs.getLast().bytes.length) {
+            slabs.add(
+                    spareSlab != null && spareSlab.bytes.length >= tree.getSizeBytes()
+                            ? spareSlab
+                            : new Slab(computeSlabBytes(tree.getSizeBytes())));
             spareSlab = null;
-            sizeBytes += slabBytes;
+            sizeBytes += slabs.getLast().bytes.length;
         }
         Slab slab = slabs.getLast();
         MerkleTree copy = tree.copyInto(slab.bytes, slab.usedBytes);
@@ -95,16 +101,25 @@ final class RecentBlocks {
         return copy;
     }
 
+    private boolean fitsSlab(int treeBytes) {
+        return treeBytes <= slabBytes || computeSlabBytes(treeBytes) <= maxSizeBytes / 4;
+    }
+
+    private int computeSlabBytes(int treeBytes) {
+        long largeBytes = Math.ceilDiv((long) LARGE_TREES_PER_SLAB * treeBytes, slabBytes) * slabBytes;
+        return treeBytes <= slabBytes ? slabBytes : Math.clamp(largeBytes, 0, Integer.MAX_VALUE);
+    }
+
     private void removeOldestBlock() {
         sizeBytes -= computeBytesOutsideSlabs(blocks.removeFirst());
         while (!slabs.isEmpty() && slabs.getFirst().lastHeight < getFirstHeight()) {
             spareSlab = slabs.removeFirst();
             spareSlab.usedBytes = 0;
-            sizeBytes -= slabBytes;
+            sizeBytes -= spareSlab.bytes.length;
         }
     }
 
     private long computeBytesOutsideSlabs(ReceiptBlock block) {
-        return block.getIndexBytes() + (block.getTreeBytes() > slabBytes ? block.getTreeBytes() : 0);
+        return block.getIndexBytes() + (fitsSlab(block.getTreeBytes()) ? 0 : block.getTreeBytes());
     }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Receipt;
@@ -21,11 +23,12 @@ final class RecentBlocksTest {
     private final List<Digest> gatewayIds = IntStream.range(0, 8)
             .mapToObj(index -> ApiFixture.getGateway(index).getId())
             .toList();
-    private final RecentBlocks recentBlocks = new RecentBlocks(MAX_SIZE_BYTES, 6_000);
 
-    /** The largest of the blocks exceed a slab. */
-    @Test
-    void keepsEveryRetainedReceiptIntactWhileSlabsAreReused() {
+    /** The largest of the blocks fit no slab. With the smaller size, many others get a larger slab. */
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 2_000})
+    void keepsEveryRetainedReceiptIntactWhileSlabsAreReused(int slabBytes) {
+        RecentBlocks recentBlocks = new RecentBlocks(MAX_SIZE_BYTES, slabBytes);
         Random random = new Random(1);
         List<CertifiedBlock> originals = new ArrayList<>();
         for (int height = 1; height <= 200; height++) {
@@ -44,6 +47,7 @@ final class RecentBlocksTest {
 
     @Test
     void dropsTheBlocksBeforeAJumpInHeights() {
+        RecentBlocks recentBlocks = new RecentBlocks(MAX_SIZE_BYTES, 6_000);
         recentBlocks.addBlock(applyBlock(1, 1));
         applyBlock(1, 1);
         recentBlocks.addBlock(applyBlock(1, 1));

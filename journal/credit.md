@@ -225,3 +225,14 @@ The smaller cold window and a longer wait before a light member is told of an ov
 5. **`submit` and the durable gateway** accept the first second of an overload.
 6. **Several model tests are at their limits** (duplicates in slow rounds, the cold start), and any change moves them by about 10%. They need means over seeds.
 7. `OverloadDetector` counts duplicates as load. Final entries would not, but they show a narrow link's overload late.
+
+## The window at slow rounds and at high rates
+
+Both problems appeared only on 64 hosts; [host-runs-0.4.0.md](host-runs-0.4.0.md) has the runs.
+
+| Problem | Cause | Change | Result |
+|---|---|---|---|
+| With 21 validators frozen, 163,000 instructions of the standard load were refused | The window held 2.2 s of the usual rate, divided by the full committee. At a latency of 2 s that is less than the load, although admitting less could not shorten the rounds | While rounds are slow, it holds 6 s of the usual rate, up to 1.6 MB | No refusal in the next runs, whose rounds were also faster, so its own gain is unknown |
+| Of 400,000/s, only 202,000 became final, with units a quarter full | Large units made 54 of 64 uncapped uplinks look full, which cut the window to 0.66 s of the final rate at a latency of 1.3 s | A full uplink removes only the base cost. The small intake and the slow averaging apply only to slow rounds | 263,000/s on other hosts, together with other changes |
+
+At 329,000/s every validator still named its uplink as the limit, while its host was at 3.4 to 3.7 of 4 cores. The estimate cannot tell a full link from a sender that lacks CPU time.

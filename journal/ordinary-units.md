@@ -42,7 +42,7 @@ Each wait made the next units larger, and so heavier.
 |A needed unit must have passed the own pacer|A flood was needed whenever an honest host was 40 ms late|
 |Units with many unknown gateways are paced without credit, and no longer postponed for 2 s|See the second cause below|
 |Attestations are kept down to the floor|A paced unit is ordered over 24 rounds late. Every validator then checked it while the rounds waited|
-|A creator that overflows its window is not read for 6 s, and a full window stops fetch requests|Dropped units had already crossed the link, and were then fetched again|
+|A creator that overflows its window is not read for 2 s, and a full window stops fetch requests|Dropped units had already crossed the link, and were then fetched again|
 |No pacing of rounds by obsolete envelopes|The pacer bounds such floods. Ten validators had 55 rounds under one, from at most 40|
 
 The pacer delays the acknowledgement, not the link. Validators therefore agree on what is linkable: a budget for links made one validator's unit wait for another's budget.
@@ -104,13 +104,22 @@ One run each. The clusters differ, and so do their slowest hosts.
 |`55155c2b`: a pacer of 20 MB/s|Mixed lies|6.3|38,541 refused; rounds waited 12 of 25 s for linkable parents|
 |`8582b683`|Flood to 22; unattested flood; 1 Gbit/s|9.9; 6.8|2 to 4 rounds per second, waiting for units to arrive|
 |And the wait of 30 ms|Mixed lies|2.4|1.1 s settled; 105 refused; 0.1 s for linkable parents|
-||A member at 40%, 300 Mbit/s|2.2|69,130 refused; 5 rounds per second|
+|`8582b683`|21 frozen|1.4|664 ms settled; nothing refused; 0.1 s for linkable parents|
+|`cf3154b3`: a pause of 6 s, since reverted|Flood to 22; unattested flood; 1 Gbit/s|Unfinished; 6.5|41,215 unfinished; 2.6 s settled, from 6.3|
+|`8582b683` and the wait of 30 ms|A member at 40%, 300 Mbit/s|2.2|69,130 refused; 5 rounds per second|
 
 Under both floods little was linked, but each flooder still delivered a full unit in every round, 10.7 MB in all. A window that had reopened accepted them as pending units, so nothing
-was dropped and reading rarely paused. Such units now count as an overflow.
+was dropped and reading rarely paused.
+
+Counting those as an overflow, and pausing for 6 s, made the flood to 22 collapse. When the pauses ended, up to 16 full units became linkable within a second, and honest units stayed pending for
+1 to 1.9 s, until a paused connection or a fetch delivered such a parent. A pause also withholds the liars' acknowledgements from one validator, while another counts them. No honest peer was paused.
+
+**The floods' main cost is the honest uplinks.** In the first seconds of both floods, 280 to 290 ms of a round of 400 ms was excess network delay of honest units of 200 to 400 KB, and none was a wait for
+acknowledgements or parents. A host with a cap of 1 Gbit/s needed 300 to 450 ms for 63 copies of 250 KB. One slow round makes all units that large, they keep the rounds slow, and the flood is then ordinary.
+The higher unit limits permit that state. Twenty-one frozen validators were not run with that cap.
 
 On 300 Mbit/s the gateways had spread the load evenly, and 0.3% of the units were heavy. But sizes varied from 7 KB at the 10th percentile to 87 KB at the 90th, and the 63 copies of one of 64 to
-128 KB took 140 to 220 ms more than the lowest delay. Rounds waited for those. Untried: limit a unit to about 1.5 times its creator's mean while the uplink is the limit.
+128 KB took 140 to 220 ms more than the lowest delay. Rounds waited for those. Untried, for this and for the floods: limit a unit to what its creator's uplink sends in a fast round, or a little above its mean.
 
 ## Pacing rules that remain
 

@@ -6,7 +6,6 @@ import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.ordering.OrderingHistory;
-import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
@@ -22,18 +21,14 @@ public final class SenderWindows {
     /** A full window still admits one unit at this interval, so it can delay rounds but never stop them. */
     private static final long FULL_WINDOW_INTERVAL_MILLIS = 2000;
 
-    /** The socket buffers absorb a flood for a second or two, so a shorter pause would not relieve the link. */
-    private static final long PAUSE_MILLIS = 6000;
-
     private record Charge(UnitState state, double size, long admittedHeight) {}
 
     private static final class Window {
         final List<Charge> charges = new ArrayList<>();
         long chargedMillis = Long.MIN_VALUE;
-        /** The size of the sender's own units that have arrived since the window last had space, and the newest one's round. */
-        double overflowSize;
+        /** The size of the units that were dropped since the window last had space. */
+        double droppedSize;
 
-        long overflowRound;
         long pauseEndMillis = Long.MIN_VALUE;
     }
 
@@ -66,31 +61,17 @@ public final class SenderWindows {
                 new UnitSize(unit.unit().payload().getLength(), unit.envelopes().size());
         int creator = unit.getReference().creator();
         Window window = getWindow(sender, creator);
-        if (classifier.isSmall(size)) {
+        if (classifier.isSmall(size) || !isFull(window, WINDOW_SIZE)) {
             return true;
         }
-        if (sender == creator) {
-            recordOverflow(window, unit.getReference(), size);
+        window.droppedSize += classifier.computeWeight(size);
+        // An honest creator stops at its own window. One that sends a second window would fill the downlink.
+        long nowMillis = context.getNowMillis();
+        if (sender == creator && window.droppedSize > WINDOW_SIZE && nowMillis >= window.pauseEndMillis) {
+            window.pauseEndMillis = nowMillis + FULL_WINDOW_INTERVAL_MILLIS;
+            context.ports().network().pauseReading(sender, FULL_WINDOW_INTERVAL_MILLIS);
         }
-        return !isFull(window, WINDOW_SIZE);
-    }
-
-    /**
-     * An honest creator stops at its own window, and only repeats its newest unit. One that sends a second window would fill the downlink,
-     * also with units that are not dropped but stay pending.
-     */
-    private void recordOverflow(Window window, UnitReference unit, UnitSize size) {
-        if (!isUsedUp(window, WINDOW_SIZE)) {
-            window.overflowSize = 0;
-        } else if (unit.round() > window.overflowRound) {
-            window.overflowRound = unit.round();
-            window.overflowSize += classifier.computeWeight(size);
-        }
-        if (window.overflowSize > WINDOW_SIZE && context.getNowMillis() >= window.pauseEndMillis) {
-            window.overflowSize = 0;
-            window.pauseEndMillis = context.getNowMillis() + PAUSE_MILLIS;
-            context.ports().network().pauseReading(unit.creator(), PAUSE_MILLIS);
-        }
+        return false;
     }
 
     void chargeUnit(UnitState state) {
@@ -113,18 +94,18 @@ public final class SenderWindows {
     }
 
     private boolean isFull(Window window, int windowSize) {
-        return context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS
-                && isUsedUp(window, windowSize);
-    }
-
-    private boolean isUsedUp(Window window, int windowSize) {
         double usedSize = 0;
         for (Charge charge : window.charges) {
             if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
                 usedSize += charge.size();
             }
         }
-        return usedSize >= windowSize && !context.ports().parentOverride().ignoresAcknowledgements();
+        if (usedSize < windowSize) {
+            window.droppedSize = 0;
+        }
+        return usedSize >= windowSize
+                && !context.ports().parentOverride().ignoresAcknowledgements()
+                && context.getNowMillis() < window.chargedMillis + FULL_WINDOW_INTERVAL_MILLIS;
     }
 
     private Window getWindow(int sender, int creator) {

@@ -106,6 +106,7 @@ One run each. The clusters differ, and so do their slowest hosts.
 |And the wait of 30 ms|Mixed lies|2.4|1.1 s settled; 105 refused; 0.1 s for linkable parents|
 |`8582b683`|21 frozen|1.4|664 ms settled; nothing refused; 0.1 s for linkable parents|
 |`cf3154b3`: a pause of 6 s, since reverted|Flood to 22; unattested flood; 1 Gbit/s|Unfinished; 6.5|41,215 unfinished; 2.6 s settled, from 6.3|
+||Flood to 3; 21 frozen; 1 Gbit/s|8.4; 1.2|391 unfinished; 746 ms settled|
 |`8582b683` and the wait of 30 ms|A member at 40%, 300 Mbit/s|2.2|69,130 refused; 5 rounds per second|
 
 Under both floods little was linked, but each flooder still delivered a full unit in every round, 10.7 MB in all. A window that had reopened accepted them as pending units, so nothing
@@ -116,7 +117,7 @@ Counting those as an overflow, and pausing for 6 s, made the flood to 22 collaps
 
 **The floods' main cost is the honest uplinks.** In the first seconds of both floods, 280 to 290 ms of a round of 400 ms was excess network delay of honest units of 200 to 400 KB, and none was a wait for
 acknowledgements or parents. A host with a cap of 1 Gbit/s needed 300 to 450 ms for 63 copies of 250 KB. One slow round makes all units that large, they keep the rounds slow, and the flood is then ordinary.
-The higher unit limits permit that state. Twenty-one frozen validators were not run with that cap.
+The higher unit limits permit that state. Twenty-one frozen validators do not enter it on the same links; their onset is milder, and they take no copies. The flood to 3 was not traced.
 
 On 300 Mbit/s the gateways had spread the load evenly, and 0.3% of the units were heavy. But sizes varied from 7 KB at the 10th percentile to 87 KB at the 90th, and the 63 copies of one of 64 to
 128 KB took 140 to 220 ms more than the lowest delay. Rounds waited for those. Untried, for this and for the floods: limit a unit to what its creator's uplink sends in a fast round, or a little above its mean.

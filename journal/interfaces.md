@@ -38,7 +38,8 @@ On 11 idle cores per database, a gateway that was warm from 4,000/s was offered 
 latencies of 21 to 40 s at the median. Another run, of a cold gateway without the AOT cache and before these changes, missed 10,000/s too, and closed 3 to 6 connections without a response.
 
 Those runs were not profiled. The likely cause is the loop above: a backlog keeps all 16,384 of the generator's connections in use, so every response closes one, and `connect` must search a range of ports that is mostly taken.
-If so, the capacity of the service is not what was measured. Two experiments would tell: a generator with 12,000 connections, and a server that closes only a small share of the connections above its threshold.
+With the generator limited to 12,000 connections, on 16 cores per database, SQLite held 20,000/s with a p99 of 390, 532 and 398 ms. That supports the explanation, although the cores changed too. PostgreSQL's three runs
+were stopped after 80 s without a result, so it probably has another limit. That timeout also cut off the comparison with the order. Not tried: a server that closes only a small share of the connections above its threshold.
 
 ## Batching
 
@@ -60,7 +61,8 @@ Large lines gained CPU time but little rate. They reach 27 MB/s with no thread s
 
 ## Left
 
-- Against release 0.3.0, in three alternating runs with 300 bytes, `tail` and `export` took 7 to 40% more CPU time, and the Java `Gateway` 15 to 29%. The machine's load was between 13 and 170. The cause was not found.
+- At a round trip of 143 ms, a reader of four validators got 118,000 entries/s, and a pinned one 226,000. The likely cause is that only the pinned one opens several connections to a validator.
+- Against release 0.3.0, in three alternating runs with 300 bytes, `tail` and `export` took 4 to 40% more CPU time, and the Java `Gateway` 15 to 29%. The machine's load was between 13 and 170. The cause was not found.
 - A new key block per entry costs a reader 0.5 to 2 ms, for its X25519 operations. It is already parallel and counted by sender. Only a native HPKE, or a rule that limits key blocks, would change it.
 - The SQLite upgrade's pause is a process start without the AOT cache, beside busy clusters ([measured earlier](gateway-sessions.md#the-pause-of-an-upgrade)). The cache's training run has no HTTP gateway; adding one may shorten
   both that start and the cold overload.

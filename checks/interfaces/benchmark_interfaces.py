@@ -8,6 +8,7 @@ import argparse
 import functools
 import json
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -26,7 +27,8 @@ MAX_PAYLOAD_BYTES = 32_768
 # Bounds a case's duration for small payloads, and its disk space for large ones.
 MAX_COUNT = 400_000
 MAX_TOTAL_BYTES = 160 << 20
-GROUPS = ["commands", "java", "sealed", "typescript", "restart"]
+DISTANT_COUNT = 3_000_000
+GROUPS = ["commands", "java", "sealed", "typescript", "restart", "distant"]
 
 
 class Benchmark:
@@ -113,6 +115,18 @@ class Benchmark:
                 name = "typescript_" + result["name"].replace(" ", "_")
                 self.print_result(name, cpu_micros=result["cpu_micros_each"], rate=result["per_second"])
 
+    def measure_distant(self) -> None:
+        """Reads from validators that are 143 ms away, and from one of them. Needs 12 times the payloads' size on disk."""
+        self.measure_submission("submit_long", "", DISTANT_COUNT - self.entry_count, self.payload_bytes)
+        validators = json.loads((self.directory / "genesis.json").read_text())["members"]
+        ports = {self.deployment.allocate_port(): validator["client_address"].split(":")[1] for validator in validators}
+        command: list[object] = [Path(__file__).with_name("delay_proxy.py"), *(f"{port}:{ports[port]}" for port in ports)]
+        self.deployment.start_server(min(ports), command, signal.SIGKILL)
+        addresses = "".join(f'validator_addresses.{index} = "127.0.0.1:{port}"\n' for index, port in enumerate(ports))
+        (self.directory / "distant.toml").write_text(addresses + (self.directory / "reader.toml").read_text())
+        for name, options in {"long": "reader.toml", "distant": "distant.toml", "pinned": "distant.toml --validator 2"}.items():
+            self.measure_command(f"tail_{name}", f"tail --from 0 --count {DISTANT_COUNT} --config {options}", DISTANT_COUNT)
+
     def measure_restart(self) -> None:
         """From SIGKILL to the next final payment."""
         gateway = self.deployment.start_gateway(gateway_index=3)
@@ -137,8 +151,8 @@ class Benchmark:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--payload-bytes", type=int, nargs="+", default=[300, 8192, MAX_PAYLOAD_BYTES])
-    parser.add_argument("--groups", choices=GROUPS, nargs="+", default=GROUPS)
-    parser.add_argument("--base-port", type=int, default=17400, help="the first of 13 free ports")
+    parser.add_argument("--groups", choices=GROUPS, nargs="+", default=GROUPS[:-1])
+    parser.add_argument("--base-port", type=int, default=17400, help="the first of 17 free ports")
     arguments = parser.parse_args()
     run_nauset("aot-cache")
     for payload_bytes in arguments.payload_bytes:

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.protocol.api.CreditCost;
@@ -65,6 +66,8 @@ public final class FullClusterPorts extends StalledClusterPorts {
     private int latencyMillis;
     private int signingMillis;
     private long signingEndMillis;
+    private int handshakeMillis;
+    private IntPredicate isCensor = validatorIndex -> false;
     private long height;
     private long overdraftCost;
 
@@ -123,6 +126,16 @@ public final class FullClusterPorts extends StalledClusterPorts {
         sendCredit(stream, cost, supplies.apply(validatorIndex));
     }
 
+    /** The first status of a new link then takes this long. */
+    public void setHandshakeMillis(int handshakeMillis) {
+        this.handshakeMillis = handshakeMillis;
+    }
+
+    /** Those validators drop every envelope from now on. */
+    public void setCensors(IntPredicate isCensor) {
+        this.isCensor = isCensor;
+    }
+
     /** Signatures then take this long each, one after another. */
     public void setSigningMillis(int signingMillis) {
         this.signingMillis = signingMillis;
@@ -161,10 +174,15 @@ public final class FullClusterPorts extends StalledClusterPorts {
         if (knowsCredit) {
             creditStreams.put(validatorIndex, stream);
         }
+        long connectedMillis = getMillis() + handshakeMillis;
         return new GatewayConnection() {
             @Override
             public void requestStatus() {
-                stalledConnection.requestStatus();
+                if (getMillis() < connectedMillis) {
+                    scheduleTask(connectedMillis - getMillis(), stalledConnection::requestStatus);
+                } else {
+                    stalledConnection.requestStatus();
+                }
             }
 
             @Override
@@ -183,6 +201,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
                     answerRequest(validatorIndex, stream);
                 }
                 envelopes.stream()
+                        .filter(envelope -> !isCensor.test(validatorIndex))
                         .filter(envelope -> knownSequences.add(envelope.getFirstSequence()))
                         .forEach(envelope -> queue.add(new QueuedEnvelope(envelope, getMillis())));
             }

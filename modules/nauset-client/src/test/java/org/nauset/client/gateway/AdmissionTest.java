@@ -242,6 +242,37 @@ class AdmissionTest {
         assertThat(results.subList(80, 100)).allMatch(result -> !result.isCompletedExceptionally() && result.isDone());
     }
 
+    @Test
+    void refusesNothingWhenTheFirstTwoLinksOfANewGatewayClaimAnOverload() {
+        ports.setCapacity(1000);
+        ports.setHandshakeMillis(400);
+        ports.setSupplies(validatorIndex ->
+                ports.listDialedValidators().indexOf(validatorIndex) < 2 ? Supply.OVERLOADED : Supply.STANDING);
+
+        submitInstructions(Gateway.open(ports, GatewaySettings.DEFAULTS, GatewayStart.FIRST_USE, receipt -> {}), 1);
+        runFor(3000);
+
+        assertThat(results.get(0).join().outcome()).isDone();
+    }
+
+    @Test
+    void asksLateLinksForCreditBeforeItResendsToACensor() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        ports.setCensors(validatorIndex -> true);
+        for (int index = 0; index < 100; index++) {
+            submitInstructions(gateway, 1);
+            runFor(100);
+        }
+        ports.setSupplies(validatorIndex -> validatorIndex == 0 ? Supply.STANDING : Supply.SCARCE);
+        runFor(20_000);
+
+        ports.setCensors(validatorIndex -> validatorIndex == 0);
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(20_000);
+
+        assertThat(results).allMatch(result -> result.getNow(null).outcome().isDone());
+    }
+
     /** Returns once it has all of its links. */
     private Gateway openGateway(GatewaySettings settings, Supply supply) {
         ports.setCapacity(1000);

@@ -47,6 +47,9 @@ public final class FlowParameters {
     /** By this wait, all links have been asked for credit and have answered. */
     static final long CLAIM_WAIT_MILLIS = 700;
 
+    /** The same for a gateway that has not yet connected its warm links, because its first few may all be liars. */
+    static final long START_CLAIM_WAIT_MILLIS = 2500;
+
     /** A validator's statement on overload counts for this long, which spans a slow gateway's requests. */
     static final long CLAIM_VALIDITY_MILLIS = 3000;
 

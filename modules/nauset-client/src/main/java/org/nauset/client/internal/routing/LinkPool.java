@@ -317,6 +317,15 @@ final class LinkPool {
                 && ageMillis < GatewayConnection.HANDSHAKE_TIMEOUT_MILLIS * 9 / 10;
     }
 
+    boolean hasWarmLinks() {
+        return countLinks(link -> link.getState() != Link.State.CONNECTING) >= getWarmLinkCount();
+    }
+
+    /** Any 2f + 1 validators include f + 1 honest ones. */
+    private long getWarmLinkCount() {
+        return Math.min(2L * directory.getCommittee().getFaultBound() + 1, BASE_LINK_COUNT);
+    }
+
     private boolean hasEstablishedLink() {
         return findNearest(link -> link.getState() != Link.State.CONNECTING) != null;
     }
@@ -338,10 +347,9 @@ final class LinkPool {
                                 Math.max(1, 4 * openEnvelopeCount / PARALLEL_HANDSHAKE_ENVELOPE_COUNT),
                                 RoundingMode.FLOOR)
                         / 2;
-        // Any 2f + 1 validators include f + 1 honest ones.
         long targetCount = Math.min(
                 validatorOrder.length,
-                Math.min(2L * directory.getCommittee().getFaultBound() + 1, BASE_LINK_COUNT)
+                getWarmLinkCount()
                         + Math.min(BASE_LINK_COUNT, Math.max(0, preferred.size() - 1))
                         + Math.max(openUnitCount, instructionsPerSecond / INSTRUCTIONS_PER_SECOND_PER_LINK));
         boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
@@ -559,7 +567,11 @@ final class LinkPool {
     }
 
     int countLinks(Predicate<Link> filter) {
-        return (int) links.stream().filter(filter).count();
+        int count = 0;
+        for (Link link : links) {
+            count += filter.test(link) ? 1 : 0;
+        }
+        return count;
     }
 
     private long drawReplacementDelay(int attemptIndex) {

@@ -306,18 +306,29 @@ final class LinkSelector {
     /** When every link is suspect the cluster has probably paused, so new envelopes stay near. Resent ones rotate, and
      * now and then exceed a full window, or they would always return to the link that they have just left. */
     private @Nullable Link selectSuspect(SendHistory envelope, long nowMillis) {
-        return pool.getLinks().stream()
+        List<Link> suspects = pool.getLinks().stream()
                 .filter(link -> link.isSuspect()
                         && !link.isAwaitingStatus()
                         && (link.window.hasRoomForRun(nowMillis)
                                 || (envelope.wasSent
-                                        && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis()))
-                        && requester.checkCredit(link, envelope, nowMillis))
-                .min(
+                                        && nowMillis - link.getLastSendMillis() > 4 * timing.getTimeoutMillis())))
+                .sorted(
                         envelope.copies.isEmpty()
                                 ? Comparator.comparing(Link::getState)
                                 : Comparator.comparingLong(Link::getLastSendMillis))
-                .orElse(null);
+                .toList();
+        Link selected = null;
+        boolean expectsGrant = false;
+        for (Link link : suspects) {
+            boolean hasCredit = requester.checkCredit(link, envelope, nowMillis);
+            // A censor always has credit, so a link that has had the envelope waits until those before it have been
+            // asked.
+            if (selected == null && hasCredit && !(expectsGrant && envelope.findCopy(link) != null)) {
+                selected = link;
+            }
+            expectsGrant |= !hasCredit && link.credit.computeWaitedMillis(nowMillis) < timing.getTimeoutMillis();
+        }
+        return selected;
     }
 
     /** A status call comes first, so that a frozen or lagging validator delays no envelope. A full cluster gets no trials. */

@@ -72,11 +72,17 @@ final class OverloadMonitor {
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
         if (waitedMillis >= 0
-                && (isOverloaded(nowMillis) || (waitedMillis >= CLAIM_WAIT_MILLIS && !hasRefutation(pool, nowMillis)))
+                && (isOverloaded(nowMillis)
+                        || (hasWaitedForLinks(pool, waitedMillis) && !hasRefutation(pool, nowMillis)))
                 && hasMajority(pool, supply -> supply == Credit.Supply.OVERLOADED, nowMillis)) {
             claimStartMillis = nowMillis < claimEndMillis ? claimStartMillis : nowMillis;
             claimEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
+    }
+
+    private static boolean hasWaitedForLinks(LinkPool pool, long waitedMillis) {
+        return waitedMillis >= FlowParameters.START_CLAIM_WAIT_MILLIS
+                || (waitedMillis >= CLAIM_WAIT_MILLIS && pool.hasWarmLinks());
     }
 
     /** A link that is neither suspect nor silent has standing credit, which only the gateway's own caution has left unused. */

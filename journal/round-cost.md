@@ -28,3 +28,11 @@ Of those 1.37 cores, gateway signatures take 0.40, peer loops 0.29, the consensu
 Own curve arithmetic would gain the most. A prototype with key tables verified in 46 µs, and one with the Vector API in 24, against 70 for the library. Both were rejected,
 because an error in them could forge a payment or split the cluster. Randomized batch verification is no faster than a table, and changes verdicts.
 Not built: encoding a broadcast once, and one head per two rounds, which would cost 25 ms of latency.
+
+## Further measurements, and corrections
+
+- In a local loop, y coordinates shortened the combination of 43 shares from 1.5 to 2.3 ms to 0.8 to 1.4 ms, and that of 101 from 6.4 to 7.1 ms to 3.8 to 4.7 ms.
+- The compiler options' 0.1 cores compare the means of 14 and 15 hosts. A regression that controls for the hosts' speed gives 4%, with a standard error of 3 points. Lower thresholds for the optimizing compiler cost 5% more.
+- The guess that uncompiled code explains the consensus thread's cost was mostly wrong: that cost was flat from about 20 s after the load began. The profile suggests cache misses and wake-ups.
+- A broadcast was already encoded once.
+- `rounds-64.json` saturated four cores at 1.2 rounds a second, so its repair messages distort the profile, and it did not finish in 300 s. `rounds-150.json` has not been run.

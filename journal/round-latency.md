@@ -31,3 +31,18 @@ That BBR's pacing of large units explained slow rounds. A trace attributed about
 ## Not tried
 
 Moving gateways away from a validator whose units are often late. They stayed on the four slow validators for the whole run.
+
+## Stages, and a correction
+
+The traced run had a p50 of 392 ms and a p99 of 642. Times are means in ms, from a validator's own events, and omit the gateway's hop.
+
+|Instructions|Wait for a unit|Create and sync|Ordering|Build|Checkpoint|Feed|
+|---|---|---|---|---|---|---|
+|All|33|8|270|10|60|2|
+|Slowest 2%|55|37|421|31|62|7|
+
+In 2.3% of the heights, the head's election took over 10 ms, mostly one more round.
+
+The hosts compared an early *fsync* after 200 KB, which made a unit leave 10% sooner. Writeback replaced it, and was compared only in a local loop:
+the last two fsyncs took 1.42 ms with neither, 0.65 ms with the early fsync and 0.71 ms with writeback. The percentages come from a regression over the hosts
+that controls for their speed, with standard errors of 3 points. Holding a checkpoint share for the own unit saved 8% of the flushes and delayed the share, so it was dropped.

@@ -98,3 +98,39 @@ Untried: slow honest hosts in the timed simulation, as the first step; larger un
 1. Which resource limits 400,000/s on four cores, and which code uses it? One machine has neither the cores nor the disks, and its profiles lack the hosts' network costs.
 2. Do larger unit limits end the slow rounds with exactly q honest validators?
 3. Does each repair of the data plane and of credit hold on hosts of uneven speed?
+
+## Second series: results
+
+Cluster D had several hosts that were two or three times slower than the median, and E had none. Each row is one run at the standard load unless stated.
+
+|Cluster, build|Scenario|p99; window (ms)|Note|
+|---|---|---|---|
+|D, `fe6fc0bd`|No fault|681; 702|1.55 cores|
+||400,000/s, units of 512 KiB|2,337; 2,435|202,000/s final, limited by credit|
+|D, larger units|21 frozen, three runs|Unfinished|A host that could not carry the load was needed, and took over 25 s to catch up|
+||The same, after replacing two hosts|1,671; 1,953|No refusal; 4 rounds/s|
+|E, `55155c2b`|Mixed lies|5,359; 6,263|38,541 refused|
+||400,000/s|8,287; 12,167|263,000/s final; generator lag 1.7 s|
+|E, `8582b683`|No fault|399; 429|1.37 cores|
+||21 frozen|911; 1,417|Settled 664|
+||400,000/s|2,987; 3,261|329,000/s final|
+||Flood to 22; unattested flood, 1 Gbit/s|Windows 9,863; 6,847|110,946; 48,542 refused|
+|E, `f39f5e27` with a trace|Mixed lies|1,938; 2,435|105 refused|
+||T15|2,165; 2,199|69,130 refused|
+|E, like `cf3154b3`|Flood to 22; to 3; unattested, 1 Gbit/s|Unfinished; windows 8,383; 6,455|Its long read pause was reverted|
+||21 frozen, 1 Gbit/s|770; 1,225|Settled 746|
+|E, `2647a7c6`|400,000/s|3,175; 3,373|362,000/s final; 5 rounds/s|
+||250,000/s, 21 down|2,841; 3,061|178,000/s final|
+||T16|1,040; 1,341|25,000/s; two validators lagged|
+||No fault, with a late reader|400; 460|1.31 cores; the reader had 215,000 entries/s|
+|E, `eae69c72`, 8.5% of the gateways lost with a load host|Mixed lies, 1 Gbit/s|4,735; 5,259|Generator lag 342 ms|
+||Flood to 22, 1 Gbit/s|5,207; 6,339||
+||273,000/s|1,615; 1,818|1.96 cores; 434 refused|
+||182,000/s, one validator down for 60 s|1,011; 1,220|No validator's report, so no rejoin time|
+|E, 0.3.0, the same gateways|36,400/s|408; 454|1.35 cores|
+||273,000/s|1,133; 1,278|1.86 cores; none refused|
+
+**At 273,000/s this release is slower than 0.3.0,** and at the standard load it is no cheaper. The cause is not known; the larger unit limits are the first suspect.
+At 400,000/s the hosts used 3.1 to 3.7 of 4 cores, of which the virtual network took about 1.3. Rounds fell to 5 a second, although T16 carried about as many bytes at 12.
+The time limit ended all runs at 400,000/s on E before the validators had read their orders, so those were not compared. The last two collapsed runs on D and the unfinished flood on E have violations,
+which were not all examined; the first ones are missing reports and lookups that the time limit ended.

@@ -89,7 +89,11 @@ class ClusterRunTest {
 
         assertEverythingFinalized(summary);
         assertThat(summary.path("cpu_cores_per_validator").asDouble()).isPositive();
-        assertThat(output.resolve("validators/1/validator.log")).content().contains("validatorIndex=3 starts");
+        // The JVM writes to the log of whichever of its validators starts first.
+        assertThat(List.of(1, 3))
+                .map(index -> output.resolve("validators/" + index + "/validator.log"))
+                .satisfiesOnlyOnce(logFile ->
+                        assertThat(logFile).content().contains("validatorIndex=1 starts", "validatorIndex=3 starts"));
     }
 
     @Test

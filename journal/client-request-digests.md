@@ -1,8 +1,8 @@
 # A plain gateway recognizes its entries by request digests
 
 **Problem.** Two processes that sign an equal payload under one sequence number got the same receipt, so both reported one payment as their own.
-Release 0.3.0 had two partial answers: a [freshness proof](bug-k4-stale-start.md) before the first signature, which doubles the first latency and misses an
-envelope in flight, and for `submit` a [durable assignment](bug-k5-one-position.md) of each entry at a quorum.
+Release 0.3.0 had two partial answers: a [freshness proof](bugs/k4-stale-start.md) before the first signature, which doubles the first latency and misses an
+envelope in flight, and for `submit` a [durable assignment](bugs/k5-one-position.md) of each entry at a quorum.
 
 **Decision.** In protocol version 4, `submit(payload)` signs 16 random bytes, which the leaf repeats. Any other digest, or none, is `CONFLICT`. It costs 18 bytes
 per envelope item and per entry. Both earlier mechanisms remain only for a cluster in version 3.

@@ -24,7 +24,7 @@ No run had a violation, and the medians of `49435e38` are within the range of `c
 
 ## The HTTP gateway
 
-[A tag for every key](bug-lost-key-other-payload.md) has the largest cost. `checks/gateway/benchmark.py` on the same kind of machine, three runs each:
+[A tag for every key](bugs/lost-key-other-payload.md) has the largest cost. `checks/gateway/benchmark.py` on the same kind of machine, three runs each:
 
 | Commit, journal | Added p50 at 4,000/s (ms) | p99 at 6,000/s (ms) | At 10,000/s |
 |---|---|---|---|
@@ -34,7 +34,7 @@ No run had a violation, and the medians of `49435e38` are within the range of `c
 
 So the 3 s promise did not hold there for one service at 10,000/s. The load generator now repeats a request after 202, 429 and 503, but not after a
 lost connection. Tags and instructions alternate, so each is an envelope with a signature of its own; the bottleneck was not profiled. Runs of
-tags followed by runs of instructions [restore the batching](bug-gap-limit-serializes-keys.md).
+tags followed by runs of instructions [restore the batching](bugs/gap-limit-serializes-keys.md).
 
 By reading, each run of keys between its tags and its instructions is a gap, of which a gateway has 4,096 among 64 validators and 1,747 among 150. Further
 tags are skipped and resent. A gateway that is revoked under load leaves its gaps for ever.

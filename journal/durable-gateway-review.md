@@ -14,7 +14,7 @@ All came from reading. None breaks the session argument; four are in the migrati
 | The receipt that decides a converted pending row could expire before a session started, and the row was signed again | No | Fixed: nothing expires until then |
 | An old outcome overrode the newer receipt of a key that was reused after its retention | No | Fixed: the later entry counts |
 | One flipped bit in `next_ordinal` of a 0.3.0 journal skipped a pending row's receipt | Yes: paid twice | Fixed by a bound, which is exact unless a fence is unfinished |
-| One flipped bit in a pending key of a 0.3.0 journal gave its receipt to another key | Yes: the retry paid again | Open at the time: that format has no checksum. The key's tag in the order could show the damage, but is not read again. [Fixed later](bug-flipped-pending-key.md) |
+| One flipped bit in a pending key of a 0.3.0 journal gave its receipt to another key | Yes: the retry paid again | Open at the time: that format has no checksum. The key's tag in the order could show the damage, but is not read again. [Fixed later](bugs/flipped-pending-key.md) |
 
 A flipped payload was recovered from the receipts. A changed `sequence` or `open_tag_offset` gave 410, and one payment.
 

@@ -23,7 +23,7 @@ sync on the path.
 
 ## A stale journal
 
-The choice below missed rollbacks, and [reservations](bug-k2-rollback-in-place.md) and [tags](bug-k3-equal-payload.md) have replaced it.
+The choice below missed rollbacks, and [reservations](bugs/k2-rollback-in-place.md) and [tags](bugs/k3-equal-payload.md) have replaced it.
 
 The key is not in the order, and wrapping payloads would break readers. So only the payload digest can connect a retry to a lost row.
 

@@ -6,7 +6,7 @@ of a busy machine, so they give no latencies. Verdicts are model-labelled.
 
 ## Counters as keys
 
-The [refusal of similar keys](bug-flipped-pending-key.md) was expected to cost "a few keys per pending row". Callers with the documented retry loop paid equal payloads under `pay-1`,
+The [refusal of similar keys](bugs/flipped-pending-key.md) was expected to cost "a few keys per pending row". Callers with the documented retry loop paid equal payloads under `pay-1`,
 `pay-2` and so on across the switch from 0.3.0. Nothing was damaged.
 
 | Concurrent callers | Keys with 422, of all keys | With confirmation |

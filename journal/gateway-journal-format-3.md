@@ -43,7 +43,7 @@ Old outcomes are not rewritten, and their key index has the collation. The desig
 would take minutes at the rate below. Instead each holder scans the old table into 20 bytes per row, until all of it has outlived the key retention.
 
 Release 0.3.0 stored tags and payments as separate orphans, and joined them at each retry, which caused two bugs
-([1](bug-equal-orphans-block-journal.md), [2](bug-retention-splits-tag-from-payment.md)). They are now joined once, when the receipt is recorded, and stored as an ordinary
+([1](bugs/equal-orphans-block-journal.md), [2](bugs/retention-splits-tag-from-payment.md)). They are now joined once, when the receipt is recorded, and stored as an ordinary
 checked row under the tag's digest.
 
 One run each, on three cores of a machine with a load average of about 50, so these are upper bounds:

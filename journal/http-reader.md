@@ -32,7 +32,7 @@ These were compared by argument; only the last was built.
 
 ## Stalled bodies
 
-The README still listed [this bug](bug-stalled-body-logs-exception.md) after its fix. 3,000 requests with four kinds of stalled body, a third with a wrong token and a fifth then closed, were sent to a
+The README still listed [this bug](bugs/stalled-body-logs-exception.md) after its fix. 3,000 requests with four kinds of stalled body, a third with a wrong token and a fifth then closed, were sent to a
 gateway and a reader, and left until after the idle timeout. Neither logged a line for them.
 
 ## The tutorial's rulebook

@@ -37,7 +37,7 @@ would make readers trust it. Instead a reader of an observer gets no answer that
 | The command stops the observer and runs the validator | It fights the service manager, which restarts the observer, and it starts a cold JVM |
 | **The command writes the role to a file, and the process changes its role** | Chosen. The same unit runs both roles, and the role survives restarts |
 
-Safety needs nothing new: the store has no signing record, so the validator recovers, with the [claims](bug-second-instance-takeover.md). An observer erases a
+Safety needs nothing new: the store has no signing record, so the validator recovers, with the [claims](bugs/second-instance-takeover.md). An observer erases a
 record at every start, and the process always passes through the observer, so a demoted or seeded directory cannot carry a stale one.
 The first version dropped the observer's readers at the promotion, which is when a second site needs them. The validator now presents the observer's certificate to clients that ask for its name.
 

@@ -23,7 +23,7 @@ parts of a message.
 | Reconnect, and keep the old conclusion | Fixes the first case, but an archive that restarts for over 10 s still gives a false `PRUNED` |
 | Wait for the silent validator without limit | One dead validator would stop every durable gateway whose receipts are deleted |
 | A new error code | Validators never send it, and programs that retry `UNAVAILABLE` already do the right thing |
-| Abort a silent request after 10 s | Needs a second timeout, or loses the archive to one lost request ([earlier attempt](bug-silent-validator-doubles-pruned-wait.md)) |
+| Abort a silent request after 10 s | Needs a second timeout, or loses the archive to one lost request ([earlier attempt](bugs/silent-validator-doubles-pruned-wait.md)) |
 | **Abort it after 5 s, once f + 1 have answered `PRUNED`** | Two connections fit into one timeout: a start beside a frozen validator ends after 12 to 13 simulated seconds. Each 8 KiB is progress, so a slow archive keeps its connection |
 | Release later ranges only after f + 1 `PRUNED` answers | Misses validators that refuse with another error. A validator with a later range is therefore a candidate whenever no trusted one is idle |
 

@@ -20,7 +20,7 @@ No seed broke a safety invariant of the unpatched code.
 - A lane of 16 KiB could never carry a 64 KiB unit behind an alert certificate. Lanes now hold at least four maximal units.
 - With `gc_depth` 2, a validator whose units always arrive two rounds late never gets one ordered. It queues its envelopes
   again for ever, and gateways finalize through other validators. `progress_outcomes` exempted such a validator until
-  [K13](bug-k13-late-dealer.md) was fixed.
+  [K13](bugs/k13-late-dealer.md) was fixed.
 - Backfill cannot obtain a block that retention has removed everywhere. The check exempts exactly those heights.
 - The long run's heap grew by 35 MB per 500,000 units. A class histogram showed the checker keeping the envelopes of
   revoked gateways.

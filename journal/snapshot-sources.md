@@ -1,6 +1,6 @@
 # Concurrent snapshot sources
 
-**Problem.** One snapshot download ran at a time, and padding looked like its progress, so [each liar that was asked](bug-liars-hold-snapshot-download.md) cost a timeout of 3 s.
+**Problem.** One snapshot download ran at a time, and padding looked like its progress, so [each liar that was asked](bugs/liars-hold-snapshot-download.md) cost a timeout of 3 s.
 With 5 liars of 16, the simulated catch-up took 9.4 s.
 
 **Decision.** Only whole chunks count as progress, and each explains 600 ms. For each further 600 ms, the downloads grow to 2, 6 and f + 1. So an honest source is asked after at most

@@ -1,6 +1,6 @@
 # What ends each wait
 
-Written by reading `sync`, `fetch`, `recovery`, `block` and `fork`, after [several rules](bug-stalled-fetch.md) had stopped ordering for good. It assumes q
+Written by reading `sync`, `fetch`, `recovery`, `block` and `fork`, after [several rules](bugs/stalled-fetch.md) had stopped ordering for good. It assumes q
 connected honest validators. "Waiting" means that the (f + 1)-th highest claimed height has gained fewer than five blocks in 2 s.
 
 ## Fetch
@@ -58,5 +58,5 @@ connected honest validators. "Waiting" means that the (f + 1)-th highest claimed
 |---|---|---|
 | A peer's push of variants; a parent list's rate limit | After 500 ms; after 100 ms | Nothing |
 | A reply waits for an own alert's certificate | 800 ms after the alert is durable | Demand two alerts |
-| An alert's shares | It repeats after each status, until its units are below the floor | Nothing, [unless](bug-k21-fourth-alert.md) a fourth alert is needed |
+| An alert's shares | It repeats after each status, until its units are below the floor | Nothing, [unless](bugs/k21-fourth-alert.md) a fourth alert is needed |
 | A quorum without proven forkers | After 3 s | Nothing |

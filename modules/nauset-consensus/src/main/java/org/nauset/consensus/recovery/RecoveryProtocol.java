@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * round k - 1, and one of them is an honest replier; so it has signed nothing above the highest reply plus one.
  *
  * <p>Two more rules keep a second instance with the same keys from signing beside the first
- * (journal/bug-second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
+ * (journal/bugs/second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
  * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator that has not signed for
  * a while asks q - 1 peers first, of which an honest one has that claim. It then makes a higher claim and waits in the same
  * way. It keeps its record, because a claim shows no lost unit.

@@ -7,7 +7,7 @@ import org.nauset.consensus.port.TaskRunner;
 
 /**
  * Times the beacon's tasks, and limits how far ahead the beacon works so that the workers' queue stays short. When a quorum
- * needs a validator that is short of CPU, the cluster waits for that queue. See journal/bug-k14-slow-validator.md.
+ * needs a validator that is short of CPU, the cluster waits for that queue. See journal/bugs/k14-slow-validator.md.
  */
 public final class WorkerBacklog implements TaskRunner {
     /** Longer than the hand-offs of a host that runs only in time slices, which needs the whole prefetch to keep up. */

@@ -335,7 +335,7 @@ class BlockTimeTest {
         assertAllReceiptsAreTimely();
     }
 
-    /** A clock that is less far behind than the outage is long may be correct (journal/bug-outage-block-time.md). */
+    /** A clock that is less far behind than the outage is long may be correct (journal/bugs/outage-block-time.md). */
     @Test
     void outageWithoutAMajorityOfCorrectClocksDatesAnInstructionEarlyByAtMostTheOffset() {
         submitAfterARestartBesideAStoppedValidator(10_000, -5000);
@@ -607,7 +607,7 @@ class BlockTimeTest {
                 .allMatch(Entry::isExpiry);
     }
 
-    /** Its checkpoint may have existed before the outage, so no protocol can withdraw it (journal/bug-k12-final-after-deadline.md). */
+    /** Its checkpoint may have existed before the outage, so no protocol can withdraw it (journal/bugs/k12-final-after-deadline.md). */
     @Test
     void instructionInAUnitWhoseDeadlinePassesInAnOutageIsDatedWithinItsDeadlineOrExpires() {
         cluster.limitRounds(cluster.pauseRounds() + 3);

@@ -133,7 +133,7 @@ class ConflictingChainTest {
         assertThat(getSnapshotHeight()).isLessThan(OTHER_HEIGHT);
     }
 
-    /** A copy of validator 0 has signed the other chain's units too, and a snapshot commits to no earlier header (journal/bug-k11-two-chains.md). */
+    /** A copy of validator 0 has signed the other chain's units too, and a snapshot commits to no earlier header (journal/bugs/k11-two-chains.md). */
     @Test
     void keepsItsOwnBlocksAsEvidenceAtASnapshotOfAnotherChainWhoseBlocksNoPeerRetains() {
         cluster = new ScriptedCluster(script -> {

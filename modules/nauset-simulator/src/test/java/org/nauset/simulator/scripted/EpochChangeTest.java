@@ -259,7 +259,7 @@ class EpochChangeTest {
                 .isGreaterThan(ClusterKeys.GENESIS_TIMESTAMP_MILLIS + dayMillis);
     }
 
-    /** The checkpoint key never changes, so a whole quorum of replaced shares does sign (journal/bug-k27-old-shares.md). */
+    /** The checkpoint key never changes, so a whole quorum of replaced shares does sign (journal/bugs/k27-old-shares.md). */
     @ParameterizedTest
     @CsvSource({"0, true", "1, false", "2, false", "3, true"})
     void sharesOfTwoCommitteesCombineToNoCheckpoint(int replacedCount, boolean isValid) {

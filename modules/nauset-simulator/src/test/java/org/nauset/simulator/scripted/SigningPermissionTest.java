@@ -206,7 +206,7 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
     }
 
-    /** Nothing distinguishes it from a restart (journal/bug-unmarked-rollback-fork.md), so it counts among the f. */
+    /** Nothing distinguishes it from a restart (journal/bugs/unmarked-rollback-fork.md), so it counts among the f. */
     @Test
     void unmarkedMachineSnapshotThatSignsARoundTwiceLeavesTheOthersInAgreement() {
         cluster = new ScriptedCluster(script ->

@@ -3,7 +3,7 @@
 The manual had these figures until [the runs of protocol version 4](host-runs-0.4.0.md) replaced them.
 
 64 validators finalize the standard load with a p99 of 420 ms, and 220,000 instructions per second with a p99 of 1.1 s. Those figures, and
-the ones for faults, predate protocol version 4. The current code is [slower under lies, and exceeds 3 s](../README.md#known-issues) in several cases.
+the ones for faults, predate protocol version 4. The current code is [slower under lies, and exceeds 3 s](../docs/known-issues.md) in several cases.
 
 ## Method
 

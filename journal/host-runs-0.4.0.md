@@ -134,3 +134,11 @@ Cluster D had several hosts that were two or three times slower than the median,
 At 400,000/s the hosts used 3.1 to 3.7 of 4 cores, of which the virtual network took about 1.3. Rounds fell to 5 a second, although T16 carried about as many bytes at 12.
 The time limit ended all runs at 400,000/s on E before the validators had read their orders, so those were not compared. The last two collapsed runs on D and the unfinished flood on E have violations,
 which were not all examined; the first ones are missing reports and lookups that the time limit ended.
+
+## Third series: questions
+
+1. Why is 273,000/s slower than in 0.3.0? Compare the default and the former unit limits with 0.3.0 on the same hosts, with profiles.
+2. Does a unit limit that follows the creator's uplink repair T5 and T15? Do the changes to credit repair T8, T11 and T12?
+3. What are the release's figures for each target, and does the history check pass with 21 mixed liars and then a power loss of all?
+
+Each needs 64 hosts of four cores. `global` needs eight sites, and T7 needs 150 hosts.

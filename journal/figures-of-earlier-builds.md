@@ -19,7 +19,7 @@ is the highest p99. *Settled* is the p99 from 10 s after the onset. Bold figures
 
 Unless its row says otherwise, a figure is one run of 64 validators on `atlantic` at commit `043a182`, after 25 to 30 s of warm-up. Loads above
 200,000/s ran at `22e0286`. Rows marked † ran at `992e56f`, with the unit limits of release 0.1.0. The runs combine the files in
-`scenarios/targets`, several faults in turn; [cluster runs](../docs/lab.md#many-hosts) gives the commands.
+`scenarios/targets`, several faults in turn; [cluster runs](../docs/testing.md#cluster-runs) gives the commands.
 
 Gateways verified every receipt, and no recorded orders conflicted. A time limit stopped up to 18 hosts of a run before they had recorded their order.
 Of the loads above 200,000/s, only the third run of 220,000/s compared orders, those of 62 validators.
@@ -59,8 +59,8 @@ The worst member's p99, whose target on `atlantic` is 1,500 ms, was 1,230, **1,6
 
 With exactly a quorum of honest validators, every round waits for the slowest host and the longest link. At the onset of lies the hosts
 are short of CPU. Among 150, [three hosts could not follow](fault-onset-on-hosts.md#150-hosts) even before the fault. The
-[promise check](../docs/promise-check.md) covers overlapping faults and restarts of single validators; the other single lies are
-[simulated](../docs/simulation.md#latency-experiments).
+[promise check](../docs/testing.md#promise-check) covers overlapping faults and restarts of single validators; the other single lies are
+[simulated](../docs/testing.md#simulation).
 
 ![Latency through the loss of 21 validators](../docs/images/failure.svg)
 
@@ -127,3 +127,84 @@ Alternating with the last row, release 0.1.0 gave 2,335 and 1,448 ms with its po
   Set [retention](../docs/storage.md#retention) accordingly.
 
 The plot comes from `nauset-lab plot timeline`, on a run of `992e56f`.
+
+## Promise check
+
+### Result on 64 hosts
+
+`hosts-64.json` on commit `043a182`, with 4-core hosts, stride 11, a real partition, real packet loss and `--check-latency`.
+
+| Rules | Result |
+|---|---|
+| `complete_record` | **Violated:** a time limit stopped three of the 52 honest validators' hosts before they had recorded their order. |
+| Promises 1, 2, 3, 5 and 9 | No violation in 492,844 receipts, 49 orders and seven readers |
+| Promise 4 | No violation. Over all instructions: p99 1,264 ms, worst window 2,261 ms, worst member 3,215 ms, none refused. Reader lag at most 962 ms. |
+| Promises 6 and 7 | The largest heap was 608 MB. Exactly the six forkers were muted. |
+| `block_time` | No receipt was dated after its arrival, or over 381 ms before its submission. |
+| `rejoined` | Every recorded validator voted again, and had the whole history within 34 s. |
+| `rejoin_time` | No violation. The longest, after a lost disk, was 12.4 s. |
+
+`hosts-150.json` has no result for this release.
+
+### Result on one machine
+
+Each part ran once per row, without `--check-latency`, on 32 shared cores with a load average of 81 to 201.
+
+| Commit | Seed | Parts | Result |
+|---|---|---|---|
+| `043a182` | 904417 | All 15 | No violation. In the 13 scenarios, each of the 674,556 accepted instructions has a receipt. |
+| `75cf8f2` | 310977 | `forks`, `epochs` | No violation in 127,455 receipts |
+
+These runs do not verify the rules with *, whose limits several exceeded. In seconds with a quorum, p99 was 26 s in `lies`, 24 s in `forks`
+and 14 s in `partitions`, which ran together at a load average of about 155, and 3.4 s in `random`. The slowest restart took 12.2 s.
+
+## Simulated long run
+
+`--long-run [--units N]` orders 10 million units on four validators without faults, and prints the live heap and the CPU
+time per round at 20 points. The heap includes all validators, their in-memory disks (4 MiB of retention each) and the
+checkers.
+
+| Ordered units | Live heap, MB | CPU per round, all four validators, µs |
+|---|---|---|
+| 0.5 to 1.5 million | 39 | 359 to 409 |
+| 2 to 5 million | 38 to 43 | 316 to 435 |
+| 5.5 to 10 million | 38 to 43 | 340 to 421 |
+
+These are from one run on a machine that was busy with other work.
+
+## Storage
+
+No cost grows with the age of the history, except by its logarithm: a start and a lookup read at most 30 indexes or summaries per
+level. The heap holds the open segment's index, about 8 MB of tables per set of files, and the block cache.
+
+All figures are from three runs with entries without attributes, on a 32-vCPU AMD EPYC guest with one ext4 disk, whose host was busy. They exclude the fsync of the sync
+point, which [added](bugs/k9-damage-passes-for-torn-tail.md) 13% to 45% to a round's write and sync on a loaded machine.
+
+`StoreBenchmark DIRECTORY 1200 134217728` (in the tests of `nauset-storage`, with `-Xmx6g`) writes 1 GB: 1,200 rounds of about 2,000
+entries of 300 bytes from 9,000 gateways, with one sync per round.
+
+| Measure | Result |
+|---|---|
+| Durable appends | 799,000 to 902,000 entries/s |
+| Append, on the consensus thread | 0.38 to 0.45 µs per entry |
+| Write and sync of one round, p50 and p99 | 1.2 to 1.3 ms; 5.9 to 6.2 ms |
+| Indexing, CPU time | 0.47 to 0.54 µs and 5.8 bytes per entry |
+| Archiving, CPU time | 1.9 to 2.2 µs per entry |
+| Scrubbing both directories at the default rate | 0.03 to 0.04 cores |
+| Block reads, with hash verification | 684,000 to 772,000 entries/s |
+| Lookup by sequence | 0.15 to 0.17 ms |
+| Opening the store | 0.48 to 0.61 s |
+
+`InboxBenchmark DIRECTORY 300 1100 64` reads one of 64 inboxes from the page cache in 7 to 11 µs per entry, against 239 to 262 µs from whole blocks, on a busy guest.
+With ten times the order around the same inbox, that time [grew](inboxes.md#a-late-reader) by half.
+
+`scripts/measure-long-log` gives one of four validators the 1.35 million segments of 120 days. Each holds one small block of one
+gateway, many repeat the same block, and all are in the page cache. In one run, opening the store took 0.15 s, and a lookup with its
+block 0.85 ms. Under 40,000 instructions/s the validator passed all 70 readiness probes, and was ready 3.1, 4.8 and 5.0 s after SIGKILL.
+
+`scenarios/one-machine/archive.json` runs four validators at 40,000/s, with their logs and archives on the same disk. Its p99 was 302,
+327 and 310 ms, against 317, 329 and 316 ms in alternating runs without an archive and with `scrub_bytes_per_second = 1024`.
+An archive on its own volume has not been measured.
+
+`ClientBenchmark fill|read|look-up DIRECTORY ENTRY_COUNT` (in the tests of `nauset-cli`) fills the log of a running test cluster, and
+measures a reader and receipt lookups through the client library.

@@ -2,7 +2,7 @@
 
 **[Credit](credit.md#the-asynchronous-client) has replaced the in-flight limit, the adaptive windows and the backlog reports of this entry.**
 
-[docs/failover.md](../docs/failover.md) has the resulting rules.
+[docs/flow-control.md](../docs/flow-control.md) has the resulting rules.
 
 ## Problem
 

@@ -12,7 +12,7 @@ defaults, and the AOT cache exists.
 The standard load is 40,000 instructions per second of 300 bytes, each signed, from 9,000 gateways (Zipf 1.0). Latency runs
 from the scheduled send to the verified receipt. Unless its row says otherwise, a row is one run of 64 validators on `atlantic`,
 after 20 to 35 s of warm-up. The scenarios are in `scenarios/targets`, with longer durations in some cases;
-[cluster runs](../docs/lab.md) gives the commands. The commits are `c33ed7f` to `9581ac1`, which differ by small fixes.
+[cluster runs](../docs/testing.md#cluster-runs) gives the commands. The commits are `c33ed7f` to `9581ac1`, which differ by small fixes.
 They precede today's failover, backlog reports, budget floor, fork alerts, catch-up and heap regions, which are measured only [on one machine](#scaled-scenarios).
 No run showed conflicting orders or a lost receipt. Bold figures miss their target.
 
@@ -76,7 +76,7 @@ The target for lies is 1,500 ms on `atlantic` and 3,000 ms on `global`, also for
 
 Most misses arise in the first seconds. Simultaneous forks slow all rounds for about 2 s, and the gateways of a muted or censoring
 validator then have to move. A flood keeps the hosts at 3.4 of 4 cores. Single lies have not been run on `global` hosts, but are
-[simulated](../docs/simulation.md). The [promise check](../docs/promise-check.md) covers overlapping faults and power loss.
+[simulated](../docs/testing.md#simulation). The [promise check](../docs/testing.md#promise-check) covers overlapping faults and power loss.
 
 | Restart under the standard load | Result | Target |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Promise check
 
 The lab's own check was written with the product and uses its digests, so the two could be wrong together. This check
-([how to run it](../docs/promise-check.md)) was written separately, from the documents.
+([how to run it](../docs/testing.md#promise-check)) was written separately, from the documents.
 
 ## Runs
 
@@ -212,7 +212,7 @@ In the failed run, one gateway of the light member refused one instruction in se
 with the cold start, and that member's latency had reached 3.5 s, so the gateway probably took its backlog for an overload. That was not fixed.
 Members above their share had a p99 of 5.1 to 8.6 s in the two runs examined, with rounds of 300 ms.
 
-The [run on 64 hosts](../docs/promise-check.md#result-on-64-hosts) violated `rejoin_time`, which was not fixed either. The slowest validator
+The [run on 64 hosts](../docs/testing.md#promise-check) violated `rejoin_time`, which was not fixed either. The slowest validator
 had a snapshot 5 s after its start. It then decided blocks from units more slowly than the cluster, on 2 cores and with 300 fetch requests per
 second, and fell from 45 to 72 blocks behind before it caught up.
 

@@ -56,3 +56,23 @@ Two earlier loads showed no starvation, because the victim's units were too smal
 The removal was read too. A unit is now released where its quorum of acknowledgements is counted, so step 3 needs no timer and no search, and needed units only become linkable sooner.
 The argument holds, and an honest creator's heavy unit depends on no other creator's turn. It promises no speed: liars that link unacknowledged units make their own units unlinkable, and so act as f crashes.
 `BusyCreatorTest` replaces `LinkBudgetFairnessTest`, with all three scenarios.
+
+## A second review, with the pacer
+
+Another model that wrote none of the code read the argument against `consensus.acknowledgement`, `UnitAdmission`, `UnitFetcher`, `FetchServer`, `StatusExchange`,
+`EnvelopeVerification`, `UnitCreator` and `PassLifetime`, after [ordinary units](ordinary-units.md). It ran no test.
+
+**Verdict.** It found no schedule in which q connected honest validators stop for good. The text had four gaps, which are corrected.
+
+| The text | The code |
+|---|---|
+| "No step needs a bound on delays" | False. After 2 s without signing, a validator needs replies from q - 1 peers, and `PassLifetime` honors them for at most 60 s. With longer round trips it never signs. This is the price of detecting a second instance |
+| Any q honest validators | A recovering one signs only above its fence, and so needs a quorum without itself. One with a full disk admits nothing. Both are now excluded |
+| A linkable quorum is signed on | `canCreateUnit` also pauses for signature checks, unexecuted batches and missing checkpoints. Each pause ends, which is now a step |
+| Ancestors are served | A muted creator's ancestor also needs a quota or a certificate, so step 1 depends on the argument for alerts |
+
+The first review had not read the fetcher's retries. A peer with either window full gets no request, but both reopen 2 s after their last admission. A reply's oldest unit has no
+missing parent, so it is admitted even if the requesting unit has expired. The status then no longer reports that unit, and its creator repeats it with the parent list.
+
+**Not proved.** A busy honest creator's heavy units share the pacer's 6 MB/s with up to f flooders, and each waits for its predecessor. With 21 flooders, a unit of 512 KiB
+takes up to 1.9 s (calculated), so a chain of three can exceed 100 rounds of 50 ms and fall below the floor. Only the credit for confirmed units, forwarding and the gateways' failover prevent that.

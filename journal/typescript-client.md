@@ -3,7 +3,7 @@
 ## Problem
 
 The client used one validator and one envelope at a time, and left retries, cursors and epochs to the application. It could neither seal nor read an inbox. It is also
-the test of the manual: a bank that writes its own client has only those pages. So sealing was written from the design, and credit from `docs/failover.md`, without reading the Java routing.
+the test of the manual: a bank that writes its own client has only those pages. So sealing was written from the design, and credit from `docs/flow-control.md`, without reading the Java routing.
 
 All times below are from a shared machine with a load average of 30 to 95, and vary by a factor of two. Real runs had four validators on two cores.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the records of a lab run against the promises (docs/promise-check.md)."""
+"""Checks the records of a lab run against the promises (checks/promises/README.md)."""
 
 import argparse
 import csv

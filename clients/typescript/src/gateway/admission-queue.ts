@@ -1,4 +1,4 @@
-/** The instructions that have no number yet, and can therefore still be refused: rules 2 and 6 of docs/failover.md. */
+/** The instructions that have no number yet, and can therefore still be refused: rules 2 and 6 of docs/flow-control.md. */
 import { ClientError } from "../errors.js";
 
 const TIMELY_MILLIS = 1_000;

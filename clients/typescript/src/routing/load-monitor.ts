@@ -1,4 +1,4 @@
-/** Decides whether the gateway is in a surge or overloaded: rules 4 to 7 of docs/failover.md. */
+/** Decides whether the gateway is in a surge or overloaded: rules 4 to 7 of docs/flow-control.md. */
 import { RateWindow } from "./rate-window.js";
 import type { Supply } from "./route.js";
 

@@ -1,4 +1,4 @@
-/** The order in which routes are used, and their replacement: rules 8, 9 and 11 of docs/failover.md. */
+/** The order in which routes are used, and their replacement: rules 8, 9 and 11 of docs/flow-control.md. */
 import type { Cluster } from "../cluster/cluster.js";
 import type { LinkPool } from "../cluster/link-pool.js";
 import { computeFaultBound } from "../wire/epoch.js";

@@ -1,4 +1,4 @@
-/** A gateway's links and timers, by the rules of docs/failover.md. No rule affects an outcome. */
+/** A gateway's links and timers, by the rules of docs/flow-control.md. No rule affects an outcome. */
 import { addAbortListener } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
 import { type Link, LinkPool } from "../cluster/link-pool.js";

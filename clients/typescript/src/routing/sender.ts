@@ -1,4 +1,4 @@
-/** Uses and requests credit: rules 1 to 4 and 7 of docs/failover.md. */
+/** Uses and requests credit: rules 1 to 4 and 7 of docs/flow-control.md. */
 import type { Cluster } from "../cluster/cluster.js";
 import type { AdmissionQueue } from "../gateway/admission-queue.js";
 import type { Envelope, Outbox } from "../gateway/outbox.js";

@@ -1,4 +1,4 @@
-/** The time after which an envelope is late: rule 10 of docs/failover.md. */
+/** The time after which an envelope is late: rule 10 of docs/flow-control.md. */
 import type { BlockHeader } from "../wire/checkpoint.js";
 
 const SAMPLE_WEIGHT = 1 / 8;

@@ -21,7 +21,7 @@ import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.Phase;
 import org.nauset.simulator.scenario.Scenario;
 
-/** Builds the summary of a run. docs/lab-measurement.md defines its fields. */
+/** Builds the summary of a run. scenarios/README.md defines its fields. */
 final class RunSummary {
     /** The result of the history check. */
     record Verdict(Violations violations, boolean hasFinalQuorum, int uncheckedGatewayCount) {}

@@ -1,4 +1,4 @@
-/** Writes the plain records of gateways and validators that the promise check reads (docs/promise-check.md). */
+/** Writes the plain records of gateways and validators that the promise check reads (checks/promises/README.md). */
 @NullMarked
 package org.nauset.lab.recording;
 

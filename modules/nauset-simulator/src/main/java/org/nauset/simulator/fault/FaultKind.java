@@ -1,6 +1,6 @@
 package org.nauset.simulator.fault;
 
-/** What one fault does. docs/simulation.md describes each kind. */
+/** What one fault does. The Javadoc of this package describes the kinds. */
 enum FaultKind {
     KILL,
     PAUSE,

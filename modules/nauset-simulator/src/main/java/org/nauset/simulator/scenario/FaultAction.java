@@ -2,7 +2,7 @@ package org.nauset.simulator.scenario;
 
 import java.util.Locale;
 
-/** What a {@link Fault} does. docs/lab.md describes each action. */
+/** What a {@link Fault} does. scenarios/README.md describes each action. */
 public enum FaultAction {
     KILL(Category.CRASH),
     PAUSE(Category.CRASH),

@@ -1,6 +1,6 @@
 package org.nauset.client.internal.routing;
 
-/** The gateway's parameters for credit and refusal. docs/failover.md has the rules, and journal/credit.md the measurements. */
+/** The gateway's parameters for credit and refusal. docs/flow-control.md has the rules, and journal/credit.md the measurements. */
 public final class FlowParameters {
     /** An instruction that has waited this long for admission is overdue. Validators need the rest of the promised latency. */
     public static final long ADMISSION_MILLIS = 1000;

@@ -19,7 +19,7 @@ import org.nauset.protocol.grpc.SubmitResponse;
 
 /**
  * Gets a gateway's envelopes into blocks, and its receipts back, while up to f validators fail or lie. It is a
- * deterministic state machine without threads or I/O. docs/failover.md states its rules.
+ * deterministic state machine without threads or I/O. docs/flow-control.md states its rules.
  */
 public final class Router {
     /** The owner of the router. */

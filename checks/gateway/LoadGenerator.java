@@ -43,8 +43,8 @@ public final class LoadGenerator {
     private static final int PAYLOAD_BYTES = Integer.getInteger("payload_bytes", 300);
     private static final Pattern RETRIED_BODY = Pattern.compile("\"(status|error)\":\"(pending|overloaded|unavailable)\"");
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    /** The gateway's limit. A further payment waits, which counts as latency, instead of exhausting the file descriptors. */
-    private static final int MAX_CONNECTION_COUNT = 16_384;
+    /** By default the gateway's persistent ones. A further payment waits, which counts as latency, instead of exhausting the file descriptors. */
+    private static final int MAX_CONNECTION_COUNT = Integer.getInteger("connection_count", 16_384);
 
     private static final long FAILED = Long.MAX_VALUE;
 

@@ -8,9 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpFields;
-import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -29,13 +27,11 @@ import org.nauset.protocol.file.NetworkAddress;
 
 /** The HTTP/1.1 listener. A non-blocking handler runs on the selector threads, so a waiting request holds no thread. */
 public final class HttpServer implements AutoCloseable {
-    /** A waiting request occupies its connection: 10,000 requests per second with a latency of 1.6 s. */
-    public static final int MAX_CONNECTION_COUNT = 16_384;
-    /** Above the longest wait of a request. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
-
-    /** Connections that never send a request must not exclude other callers and the probes. */
-    private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(2);
+    /**
+     * Eight ninths of them, 16,384, are persistent. A waiting request occupies its connection, so they suffice for 20,000 requests
+     * per second with a latency of 0.8 s. The others serve one request each, so that further callers and the probes get an answer.
+     */
+    public static final int MAX_CONNECTION_COUNT = 18_432;
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
@@ -45,15 +41,15 @@ public final class HttpServer implements AutoCloseable {
     private final ServerConnector connector;
     private final @Nullable ServerCertificate certificate;
     private final String url;
-    private final AtomicInteger openRequestCount = new AtomicInteger();
-    /** Above this count, a response closes its connection, so that idle ones cannot keep new callers waiting. */
-    private final int maxPersistentCount;
+    /** Above this count, a request on a connection that is not persistent does not wait, so the remaining ones are soon free. */
+    private final int crowdedConnectionCount;
 
     /** Binds address. Connections wait until {@link #startServing}. */
     public HttpServer(NetworkAddress address, @Nullable ServerCertificate certificate, int maxConnectionCount)
             throws IOException {
         this.certificate = certificate;
-        maxPersistentCount = maxConnectionCount * 3 / 4;
+        int maxPersistentCount = maxConnectionCount * 8 / 9;
+        crowdedConnectionCount = (maxPersistentCount + maxConnectionCount) / 2;
         InetSocketAddress resolved = address.resolveAddress();
         if (resolved.isUnresolved()) {
             throw new ConfigException("listen=" + address + ": the host is unknown");
@@ -80,21 +76,14 @@ public final class HttpServer implements AutoCloseable {
                 server,
                 certificate == null ? null : certificate.getTlsFactory(),
                 new HttpConnectionFactory(http),
-                connectionLimit);
+                connectionLimit,
+                maxPersistentCount);
         connector.setHost(resolved.getAddress().getHostAddress());
         connector.setPort(address.port());
-        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setIdleTimeout(CallerEndPoint.IDLE_TIMEOUT.toMillis());
         connector.setAcceptQueueSize(maxConnectionCount);
         server.addConnector(connector);
         server.addBean(connectionLimit);
-        connector.addEventListener(new Connection.Listener() {
-            @Override
-            public void onOpened(Connection connection) {
-                if (connectionLimit.getNetworkConnectionCount() > maxPersistentCount) {
-                    connection.getEndPoint().setIdleTimeout(CROWDED_IDLE_TIMEOUT.toMillis());
-                }
-            }
-        });
         try {
             connector.open();
         } catch (IOException exception) {
@@ -109,24 +98,23 @@ public final class HttpServer implements AutoCloseable {
         server.setHandler(new Handler.Wrapper(handler) {
             @Override
             public boolean handle(Request request, Response response, Callback callback) throws Exception {
-                if (connector.getConnectedEndPoints().size() > maxPersistentCount) {
+                // A request that waits for its outcome is not idle.
+                request.addIdleTimeoutListener(timeout -> false);
+                CallerEndPoint endPoint = CallerEndPoint.getEndPoint(request);
+                if (!endPoint.tryBeginRequest()) {
+                    endPoint.discardRequest(request, callback);
+                    return true;
+                }
+                Request.addCompletionListener(request, failure -> endPoint.endRequest());
+                if (!endPoint.tryMakePersistent()) {
                     response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
-                } else {
-                    // The caller may reuse the connection, even if it was opened with CROWDED_IDLE_TIMEOUT.
-                    request.getConnectionMetaData()
-                            .getConnection()
-                            .getEndPoint()
-                            .setIdleTimeout(IDLE_TIMEOUT.toMillis());
+                    if (connector.getConnectedEndPoints().size() > crowdedConnectionCount) {
+                        request.setAttribute(CROWDED_ATTRIBUTE, true);
+                    }
                 }
                 if (certificate != null) {
                     request.setAttribute(REFUSAL_ATTRIBUTE, certificate.findRefusal(request));
                 }
-                if (openRequestCount.incrementAndGet() > maxPersistentCount) {
-                    request.setAttribute(CROWDED_ATTRIBUTE, true);
-                }
-                Request.addCompletionListener(request, failure -> openRequestCount.decrementAndGet());
-                // A request that waits for its outcome is not idle.
-                request.addIdleTimeoutListener(timeout -> false);
                 return super.handle(request, response, callback);
             }
         });

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.io.SocketChannelEndPoint;
@@ -16,17 +16,19 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the idle timeout and the connection limit so that they also hold while the server's threads are seconds behind. */
+/** Applies the connection limit so that it also holds while the server's threads are seconds behind. */
 final class LimitedConnector extends ServerConnector {
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(10);
 
     private final NetworkConnectionLimit connectionLimit;
+    private final Semaphore persistencePermits;
 
     LimitedConnector(
             Server server,
             SslContextFactory.@Nullable Server tlsFactory,
             ConnectionFactory httpFactory,
-            NetworkConnectionLimit connectionLimit) {
+            NetworkConnectionLimit connectionLimit,
+            int maxPersistentCount) {
         // With a second acceptor, connectionLimit would close the connections that exceed it without a response.
         super(
                 server,
@@ -34,6 +36,7 @@ final class LimitedConnector extends ServerConnector {
                 /* selectors= */ -1,
                 AbstractConnectionFactory.getFactories(tlsFactory, httpFactory));
         this.connectionLimit = connectionLimit;
+        persistencePermits = new Semaphore(maxPersistentCount);
     }
 
     /** connectionLimit omits a closed connection, which keeps its file descriptor until its selector removes its key. */
@@ -50,24 +53,6 @@ final class LimitedConnector extends ServerConnector {
 
     @Override
     protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-        SocketChannelEndPoint endPoint = new SocketChannelEndPoint(channel, selector, key, getScheduler()) {
-            @Override
-            protected void onIdleExpired(TimeoutException timeout) {
-                // Unread bytes wait for the server, unless the caller has blocked a write.
-                if (getWriteFlusher().isPending() || !hasUnreadBytes(channel)) {
-                    super.onIdleExpired(timeout);
-                }
-            }
-        };
-        endPoint.setIdleTimeout(getIdleTimeout());
-        return endPoint;
-    }
-
-    private static boolean hasUnreadBytes(SocketChannel channel) {
-        try {
-            return channel.socket().getInputStream().available() > 0;
-        } catch (IOException exception) {
-            return false;
-        }
+        return new CallerEndPoint(channel, selector, key, getScheduler(), persistencePermits);
     }
 }

@@ -44,7 +44,7 @@ public final class QueryParameters {
         return value;
     }
 
-    /** The parameter wait_seconds, or 0 while open requests hold most of the connections. */
+    /** The parameter wait_seconds, or 0 if the request is {@link HttpServer#isCrowded crowded}. */
     public int parseWaitSeconds(int defaultSeconds) {
         int waitSeconds = (int) parseInteger("wait_seconds", (long) defaultSeconds, 0, MAX_WAIT_SECONDS);
         return HttpServer.isCrowded(request) ? 0 : waitSeconds;

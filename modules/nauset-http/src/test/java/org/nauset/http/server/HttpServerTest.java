@@ -35,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.protocol.file.NetworkAddress;
 
 class HttpServerTest {
@@ -44,6 +46,7 @@ class HttpServerTest {
     private final List<Socket> sockets = new ArrayList<>();
     private final CountDownLatch resumeSignal = new CountDownLatch(1);
     private final AtomicInteger lateUseCount = new AtomicInteger();
+    private final AtomicInteger requestCount = new AtomicInteger();
     private HttpServer server;
     private ServerConnector connector;
 
@@ -53,6 +56,7 @@ class HttpServerTest {
         Handler handler = new Handler.Abstract() {
             @Override
             public boolean handle(Request request, Response response, Callback callback) {
+                requestCount.incrementAndGet();
                 CompletableFuture<Void> completion = new CompletableFuture<>();
                 Request watched = new Request.Wrapper(request) {
                     @Override
@@ -64,7 +68,10 @@ class HttpServerTest {
                     }
                 };
                 ServiceHandler.completeRequest(
-                        HttpReply.createText(200, "application/json", "{}\n"),
+                        HttpReply.createText(
+                                200,
+                                "application/json",
+                                isCrowdedQuery(request) ? HttpServer.isCrowded(request) + "\n" : "{}\n"),
                         watched,
                         response,
                         Callback.from(() -> completion.complete(null), callback));
@@ -97,6 +104,62 @@ class HttpServerTest {
             openSocket();
         }
         assertThat(requestBody("/")).isEqualTo("{}");
+    }
+
+    @Test
+    void persistentConnectionsStayOpenWhileFurtherOnesAreClosed() throws IOException {
+        int persistentCount = MAX_CONNECTION_COUNT - 1;
+        for (int index = 0; index < persistentCount; index++) {
+            assertThat(requestBody("/")).isEqualTo("{}");
+        }
+        List<Socket> persistentSockets = List.copyOf(sockets);
+        Socket furtherSocket = openSocket();
+        waitForEndPoint(furtherSocket).setIdleTimeout(TIMEOUT.toMillis());
+
+        assertThat(persistentSockets).noneMatch(Socket::isClosed);
+        for (Socket socket : persistentSockets) {
+            writeRequest(socket, "/is_crowded");
+            assertThat(readBody(socket)).isEqualTo("false");
+        }
+        writeRequest(furtherSocket, "/is_crowded");
+        assertThat(readBody(furtherSocket)).isEqualTo("true");
+        assertThat(sockets).filteredOn(Socket::isClosed).containsExactly(furtherSocket);
+    }
+
+    @Test
+    void closedPersistentConnectionReturnsItsPermit() throws IOException {
+        for (int index = 0; index < 2 * MAX_CONNECTION_COUNT; index++) {
+            assertThat(requestBody("/")).isEqualTo("{}");
+            assertThat(sockets.getLast().isClosed()).isFalse();
+            sockets.getLast().close();
+            waitUntil(
+                    "the connection is closed",
+                    TIMEOUT,
+                    () -> connector.getConnectedEndPoints().isEmpty());
+        }
+    }
+
+    @ParameterizedTest
+    // The second timeout exceeds the one that follows the refusal.
+    @CsvSource({"0, 50", "1, 2100"})
+    void requestThatCrossesTheIdleTimeoutIsRefusedWithoutEffect(int earlierRequestCount, int timeoutMillis)
+            throws IOException {
+        Socket socket = openSocket();
+        for (int index = 0; index < earlierRequestCount; index++) {
+            writeRequest(socket, "/");
+            assertThat(readBody(socket)).isEqualTo("{}");
+        }
+        EndPoint endPoint = waitForEndPoint(socket);
+        endPoint.setIdleTimeout(timeoutMillis);
+        waitUntil("the idle timeout has expired", TIMEOUT, endPoint::isOutputShutdown);
+
+        writeRequest(socket, "/");
+
+        waitUntil("the connection is closed", TIMEOUT, () -> !endPoint.isOpen());
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .startsWith("HTTP/1.1 503 ")
+                .contains("\r\nConnection: close\r\n", "\r\n\r\n{\"error\":\"unavailable\"");
+        assertThat(requestCount).hasValue(earlierRequestCount);
     }
 
     @Test
@@ -190,6 +253,10 @@ class HttpServerTest {
 
         assertThat(first.matchesHeader("Bearer " + Files.readString(directory.resolve("token"))))
                 .isTrue();
+    }
+
+    private static boolean isCrowdedQuery(Request request) {
+        return request.getHttpURI().getPath().equals("/is_crowded");
     }
 
     /** Like an overloaded server, reads nothing until resumeSignal. */

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -57,6 +58,18 @@ class ServerCertificateTest {
     }
 
     @Test
+    void idleConnectionEndsWithAnEncryptedRefusal() throws Exception {
+        // With one connection, none is persistent, so the idle timeout is the short one.
+        try (HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), loadCertificate(VALID_TIME), 1)) {
+            server.startServing(new DefaultHandler());
+            try (SSLSocket socket = openSocket(server)) {
+                assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                        .startsWith("HTTP/1.1 503 ");
+            }
+        }
+    }
+
+    @Test
     void expiredCertificateFailsTheStartAndEndsTheService() {
         assertThatThrownBy(() -> loadCertificate(Instant.MAX)).hasMessageContaining("chain.pem has expired");
         ServerCertificate certificate = loadCertificate(VALID_TIME);
@@ -77,13 +90,17 @@ class ServerCertificateTest {
         Files.copy(directory.resolve(sourceName), directory.resolve(targetName), StandardCopyOption.REPLACE_EXISTING);
     }
 
-    private static Certificate fetchCertificate(HttpServer server) throws Exception {
+    private static SSLSocket openSocket(HttpServer server) throws Exception {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
-        try (SSLSocket socket = (SSLSocket) context.getSocketFactory()
+        return (SSLSocket) context.getSocketFactory()
                 .createSocket(
                         InetAddress.getLoopbackAddress(),
-                        URI.create(server.getUrl()).getPort())) {
+                        URI.create(server.getUrl()).getPort());
+    }
+
+    private static Certificate fetchCertificate(HttpServer server) throws Exception {
+        try (SSLSocket socket = openSocket(server)) {
             return socket.getSession().getPeerCertificates()[0];
         }
     }

@@ -51,7 +51,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("journal", nargs="?", choices=JOURNALS, help="default: both")
     parser.add_argument("--payload-bytes", type=int, default=300)
-    parser.add_argument("--seconds", type=int, default=15, help="the measured time of each load")
+    parser.add_argument("--seconds", type=int, default=60, help="the measured time of each load")
     parser.add_argument("--latency-rate", type=int, default=4000, help="the payments per second beside the plain gateway")
     parser.add_argument("--rates", type=int, nargs="*", default=[10_000, 20_000], help="those of the sustained loads")
     parser.add_argument("--base-port", type=int, default=17400, help="the first of 14 free ports")

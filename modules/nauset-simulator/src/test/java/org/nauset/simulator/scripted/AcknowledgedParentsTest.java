@@ -108,12 +108,13 @@ class AcknowledgedParentsTest {
         for (int count = 0; count < 30; count++) {
             cluster.getByzantinePeer(sender).network.send(0, signFullUnit(cluster, cluster.getByzantinePeer(5)));
         }
+        // The creator's own connection is not read for 2 s. Liveness needs its window to admit a unit after that.
+        cluster.runFor(sender == 5 ? 2000 : 0);
 
         long elapsedSeconds =
                 (cluster.simulation.getContext().getNowMicros() - startMicros) / EventScheduler.MICROS_PER_SECOND;
         assertThat(elapsedSeconds).isLessThan(10);
-        // The creator's own connection is no longer read by the time that its window reopens.
-        assertThat(admittedRounds).hasSizeBetween(sender == 5 ? 9 : 10, 9 + (int) elapsedSeconds / 2);
+        assertThat(admittedRounds).hasSizeBetween(10, 9 + (int) elapsedSeconds / 2);
     }
 
     @Test

@@ -312,7 +312,7 @@ final class CreditAllocatorTest {
 
         allocator.recordRound(new ClusterLoad(0, 0, 0, 0).withFullUplink(), 1000);
 
-        assertThat(allocator.getStatistics().windowCost()).isLessThanOrEqualTo(windowCost / 2);
+        assertThat(allocator.getStatistics().windowCost()).isEqualTo(windowCost / 2);
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
     }
 
@@ -329,7 +329,10 @@ final class CreditAllocatorTest {
         allocator.recordRound(new ClusterLoad(0, 0, 0, 0).withFullUplink(), 1000);
 
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.UPLINK);
-        assertThat(allocator.getStatistics().windowCost()).isGreaterThan(costPerSecond);
+        // It holds 1.3 s of the rate, to which a full uplink adds no base cost.
+        assertThat(allocator.getStatistics().windowCost())
+                .isGreaterThan(costPerSecond)
+                .isLessThanOrEqualTo(13L * costPerSecond / 10);
     }
 
     @Test

@@ -1,0 +1,100 @@
+"""The documented procedures that operators follow while the faults continue."""
+
+import json
+import random
+import threading
+import time
+from pathlib import Path
+
+from consortium import CURRENT, PARTIES, TIMEOUT_SECONDS, Consortium, count_tolerated_faults
+
+
+def publish_key(consortium: Consortium, member: int, options: str = "") -> None:
+    """Publishes the newest key of the member's keyring."""
+    keyring = Path(f"reader-{member}/keyring")
+    public_key = max(keyring.glob("*.key"), key=lambda path: path.stat().st_mtime_ns).stem
+    config_option = f"--config members/{member}/member.toml"
+    consortium.repeat_command(f"member publish-key {config_option} --keyring {keyring} --public-key {public_key} {options}")
+
+
+def rotate_keys(consortium: Consortium, generator: random.Random, is_finishing: threading.Event) -> None:
+    for member in PARTIES:
+        publish_key(consortium, member)
+    consortium.can_seal.set()
+    while not is_finishing.wait(generator.uniform(5, 30)):
+        member, options = generator.choice(PARTIES), generator.choice(["", "", "--retire-previous"])
+        consortium.recorder.add_step("rotation", member=member, options=options)
+        consortium.run_command(f"member create-key --keyring reader-{member}/keyring")
+        publish_key(consortium, member, options)
+
+
+def read_status(consortium: Consortium) -> dict:
+    result = consortium.try_command("reconfigure status --config reader.toml --export-epochs epochs.json")
+    return json.loads(result.stdout) if result.returncode == 0 else {}
+
+
+def approve_change(consortium: Consortium, options: str) -> int:
+    """Returns the new epoch once it has begun. Approvals are repeated, because validators keep them only in memory."""
+    proposal_file = Path(f"proposal-{time.time_ns()}.json")
+    status: dict = {}
+
+    def update_status() -> dict:
+        status.update(new_status := read_status(consortium))
+        return new_status
+
+    consortium.wait_until("reconfigure status succeeds", update_status)
+    epoch = status["epoch"] + 1
+    consortium.recorder.add_step("reconfiguration", epoch=epoch, options=options)
+    consortium.repeat_command(f"reconfigure propose --config members/0/member.toml --output {proposal_file} {options}")
+    quorum_size = len(consortium.committee) - count_tolerated_faults(len(consortium.committee))
+
+    def advance_change() -> bool:
+        if update_status() and status["epoch"] < epoch and status["phase"] == "stable":
+            for member in consortium.committee[:quorum_size]:
+                consortium.try_command(f"reconfigure approve --config members/{member}/member.toml {proposal_file}")
+        time.sleep(1)
+        return status["epoch"] >= epoch
+
+    consortium.wait_until(f"epoch={epoch} begins", advance_change, 3 * TIMEOUT_SECONDS)
+    consortium.recorder.add_step("epoch", epoch=epoch)
+    return epoch
+
+
+def activate_protocol_version(consortium: Consortium) -> None:
+    """Switches the durable gateways as the changelog describes: a standby beforehand, and the others by a restart."""
+
+    def upgrade_gateway(name: str) -> None:
+        consortium.services[name].stop_process()
+        consortium.releases[name] = CURRENT
+        consortium.services[name].start_process()
+
+    upgrade_gateway("gateway-postgresql-b")
+    approve_change(consortium, "--protocol-version 4")
+    upgrade_gateway("gateway-sqlite")
+    consortium.wait_until("the new standby is active", consortium.services["gateway-postgresql-b"].is_ready)
+    upgrade_gateway("gateway-postgresql-a")
+
+
+def change_members(consortium: Consortium, generator: random.Random) -> None:
+    """Adds a member, and may also remove one and replace a validator key. The number of tolerated faults stays."""
+    consortium.wait_until("reconfigure status succeeds", lambda: read_status(consortium))
+    added_index = consortium.initial_count
+    addresses = [f"127.0.0.1:{consortium.base_port + 3 * added_index + offset}" for offset in range(3)]
+    consortium.run_command(
+        f"validator join --dir validators/{added_index} --genesis genesis.json --epochs epochs.json --index {added_index}"
+        + " --name added --peer-address {} --client-address {} --metrics-address {}".format(*addresses)
+    )
+    consortium.add_validator(added_index, CURRENT, False).start_process()
+    options = f"--announcement validators/{added_index}/announcement.json"
+    removable_indexes = [index for index in consortium.committee if index not in PARTIES + consortium.archivers]
+    removed_indexes = generator.sample(removable_indexes, min(len(removable_indexes), generator.randrange(2)))
+    options += "".join(f" --remove index:{index}" for index in removed_indexes)
+    replaced_index = generator.choice(consortium.committee)
+    if replaced_index not in consortium.liars + removed_indexes:
+        directory = f"validators/{replaced_index}"
+        consortium.run_command(
+            f"validator join --config {directory}/validator.toml --member-key members/{replaced_index}/member.key"
+        )
+        options += f" --announcement {directory}/announcement.json"
+    approve_change(consortium, options)
+    consortium.committee = [index for index in consortium.committee if index not in removed_indexes] + [added_index]

@@ -5,7 +5,9 @@ import picocli.CommandLine.Option;
 
 /** The {@code --config} option, as a picocli mixin. */
 public final class ConfigOption {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The TOML configuration file.")
+    static final String DESCRIPTION = "The TOML configuration file.";
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = DESCRIPTION)
     Path file;
 
     public Path getFile() {

@@ -32,7 +32,8 @@ public final class ListenOptions {
                 names = "--tls-client-ca",
                 paramLabel = "FILE",
                 description =
-                        "PEM certificates. Beside the token, callers then need a client certificate that one of them has issued.")
+                        "PEM certificates. Beside the token, callers then need a client certificate that one of them"
+                                + " has issued. Revocation lists are not read.")
         @Nullable
         Path clientAuthorityFile;
     }

@@ -82,6 +82,11 @@ public final class NausetCommand {
 
     /** Returns the exit code. */
     public static int runCommand(String... arguments) {
+        return CommandRunner.executeCommandLine(createCommandLine(arguments), arguments);
+    }
+
+    /** Returns the model of the command that the first argument names, or else of all commands. */
+    static CommandLine createCommandLine(String... arguments) {
         // picocli inspects every registered command by reflection, which takes 0.2 s for all of them.
         List<Class<?>> namedCommands = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0
@@ -89,7 +94,7 @@ public final class NausetCommand {
                 .toList();
         CommandLine commandLine = new CommandLine(new NausetCommand());
         (namedCommands.isEmpty() ? SUBCOMMANDS : namedCommands).forEach(commandLine::addSubcommand);
-        return CommandRunner.executeCommandLine(commandLine, arguments);
+        return commandLine;
     }
 
     static final class VersionProvider implements CommandLine.IVersionProvider {

@@ -11,6 +11,7 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.file.SecretKeyFile;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.genesis.ClientRole;
 import org.nauset.protocol.genesis.Genesis;
@@ -30,6 +31,54 @@ import org.nauset.protocol.key.KeySource;
  * @param proxyAddress the HTTP CONNECT proxy of every connection to a validator; if null, the JVM's proxy settings apply
  * @param observer the only server that a reader uses, or null for the validators
  */
+@Setting(key = "genesis_file", defaultValue = "required", description = "The cluster's definition.")
+@Setting(key = "member_index", defaultValue = "required", description = "The member that owns the key.")
+@Setting(
+        key = "key_file",
+        defaultValue = "required without key_uri",
+        description = "The gateway, reader or member key.")
+@Setting(key = "key_uri", description = "That key in an HSM.")
+@Setting(
+        key = "role",
+        description =
+                "`gateway`, `reader` or `member`. Commands need it for a key that the genesis file does not" + " list.")
+@Setting(
+        key = "epoch_file",
+        defaultValue = "genesis.epochs.json, beside genesis.json",
+        description = "A writable file for the verified epochs, so that the client never returns to an earlier"
+                + " committee.")
+@Setting(
+        key = "preferred_validators",
+        defaultValue = "the member's own",
+        description = "The indexes of the validators to use first, in order.")
+@Setting(
+        key = "validator_addresses.<index>",
+        defaultValue = "from the newest epoch",
+        description = "The `host:port` of that validator's client API. This setting and the previous one may list"
+                + " the next unassigned indexes in advance, without a gap.")
+@Setting(
+        key = "proxy_address",
+        defaultValue = "the JVM's proxy settings",
+        description = "The `host:port` of the HTTP CONNECT proxy for every connection.")
+@Setting(
+        key = "request_secret_file",
+        defaultValue = "derived from key_file",
+        description = "A durable gateway's request secret, which a key in an HSM needs.")
+@Setting(
+        key = "max_envelope_instructions",
+        defaultValue = "1, or 256 for submit and gateway serve",
+        description = "How many instructions that are sent together share one signature, up to 256. None waits for"
+                + " another. For a key in an HSM, 1 means 256.")
+@Setting(
+        key = "max_in_flight_instructions",
+        defaultValue = "65,536",
+        description = "The most instructions without an outcome.")
+@Setting(
+        key = "observer_address",
+        description = "The `host:port` of an observer, which a reader then uses instead of the validators.")
+@Setting(
+        key = "observer_public_key",
+        description = "The `public_key` in that observer's identity.json, which endorses its TLS certificate.")
 public record ClientConfig(
         Path genesisFile,
         int memberIndex,

@@ -15,6 +15,7 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
 import org.nauset.validator.config.DirectorySecretStore;
@@ -29,6 +30,17 @@ import org.nauset.validator.config.ThreadCounts;
  * @param stateDirectory keeps the epoch proofs and the {@link PromotionState}
  * @param validatorConfigFile the validator that a promotion starts, or null if this observer is no standby
  */
+@Setting(key = "client_listen_address", defaultValue = "required", description = "Where readers connect.")
+@Setting(key = "metrics_listen_address", defaultValue = "127.0.0.1:9464", description = "Metrics and health checks.")
+@Setting(
+        key = "state_directory",
+        defaultValue = "state",
+        description = "Holds the epoch proofs and the role, outside `data_directory`.")
+@Setting(
+        key = "further_reader_files",
+        description = "The reader.toml files of keys that other members have enrolled. The observer uses any that a"
+                + " validator accepts, so no single member can cut it off.")
+@Setting(key = "validator_config_file", description = "The validator.toml that a promotion starts.")
 public record ObserverConfig(
         Path file,
         Genesis genesis,

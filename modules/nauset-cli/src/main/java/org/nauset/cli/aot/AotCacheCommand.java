@@ -9,7 +9,15 @@ import picocli.CommandLine.Command;
 /** {@code nauset aot-cache}. */
 @Command(
         name = "aot-cache",
-        description = "Creates the JVM's ahead-of-time cache, which shortens every later start, and prints its path.")
+        description = "Creates the JVM's ahead-of-time cache, which shortens every later start, and prints its path.",
+        footer = {
+            "%nA cache belongs to one JDK and one set of jars, so each upgrade needs a new one. A"
+                    + " validator that starts without a cache creates one in the background, for its next start.",
+            "%nThe training takes a few minutes of CPU time at the lowest priority. It runs a temporary"
+                    + " cluster on free loopback ports, and writes training.log to the cache directory. A missing,"
+                    + " damaged or incompatible cache only makes a start slower. Delete a damaged one to have it"
+                    + " created again."
+        })
 public final class AotCacheCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {

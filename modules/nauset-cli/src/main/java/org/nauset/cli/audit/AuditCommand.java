@@ -36,7 +36,11 @@ public final class AuditCommand {
         @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
         Path genesisFile = Path.of("");
 
-        @Parameters(arity = "1..*", paramLabel = "DIR", description = "A data directory, an archive directory or both.")
+        @Parameters(
+                arity = "1..*",
+                paramLabel = "DIR",
+                description =
+                        "A data directory, an archive directory, a .toml file with `archive_url`, or several of them.")
         List<Path> directories = new ArrayList<>();
 
         ClusterContext readCluster() {
@@ -46,7 +50,17 @@ public final class AuditCommand {
 
     @Command(
             name = "verify",
-            description = "Verifies one validator's blocks offline: checkpoints, content, header chain and gaps.")
+            description = "Verifies one validator's blocks offline: checkpoints, content, header chain and gaps.",
+            footer = {
+                "%nThe validator may be running. Each problem is one line and fails the command: `gap` for"
+                        + " heights that are not stored, `invalid_block` for a damaged or uncertified block, and"
+                        + " `broken_chain` for a block that does not follow its predecessor. A block needs an intact"
+                        + " copy in only one directory.",
+                "%nThe last line has `first_height`, `block_count`, `entry_count`, `last_height`,"
+                        + " `next_position`, `last_digest`, `problem_count` and `epoch_end_heights`. An old backup is a"
+                        + " valid prefix, so compare `last_height` with another validator's. Snapshots, indexes and"
+                        + " unordered units are not checked."
+            })
     void verifyLog(
             @Mixin DirectoryOptions options,
             @Option(
@@ -112,7 +126,13 @@ public final class AuditCommand {
         }
     }
 
-    @Command(name = "compare", description = "Compares the verified orders of running validators, directories or both.")
+    @Command(
+            name = "compare",
+            description = "Compares the verified orders of running validators, directories or both.",
+            footer = "%nNeeds a reader's configuration, and skips what a validator has pruned. It prints each"
+                    + " source's `entry_count`, `next_position` and `error`, and then `compared_count`. It fails on"
+                    + " a conflict, on an unreadable source, and if no entry was compared. A conflict proves that"
+                    + " more than f validators were faulty.")
     void compareOrders(
             @Mixin SourceOptions sourceOptions,
             @Option(

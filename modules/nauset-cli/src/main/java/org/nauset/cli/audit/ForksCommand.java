@@ -66,7 +66,11 @@ public final class ForksCommand {
 
     record ResultLine(long verifiedCount, List<Integer> validators) {}
 
-    @Command(name = "list", description = "Prints each proven forker, and the sources that hold a proof against it.")
+    @Command(
+            name = "list",
+            description = "Prints each proven forker, and the sources that hold a proof against it.",
+            footer = "%nEach line has `validator`, `name`, `epoch`, `round` and `held_by`. A running validator"
+                    + " reports only its current epoch, and a directory holds all epochs.")
     void listForkers(@Mixin SourceOptions sourceOptions, @Mixin EpochsOption epochsOption) {
         printEvidence(
                 sourceOptions,
@@ -75,7 +79,10 @@ public final class ForksCommand {
                         new ForkerLine(line.validator(), line.name(), line.epoch(), line.round(), sourceNames));
     }
 
-    @Command(name = "export", description = "Prints one proof per forker and epoch, for forks verify.")
+    @Command(
+            name = "export",
+            description = "Prints one proof per forker and epoch, for forks verify.",
+            footer = "%nIf a source fails, the command prints the other sources' proofs and then fails.")
     void exportProofs(@Mixin SourceOptions sourceOptions, @Mixin EpochsOption epochsOption) {
         printEvidence(sourceOptions, epochsOption, (line, _) -> line);
     }

@@ -92,7 +92,12 @@ public final class CeremonyCommand {
                         + options.exchangeDirectory + " --members N");
     }
 
-    @Command(name = "roster", description = "Step 2, by one member: lists the announced members and the parameters.")
+    @Command(
+            name = "roster",
+            description = "Step 2, by one member: lists the announced members and the parameters.",
+            footer = "%nThe last output line has the default parameters. To change one, save that object as a"
+                    + " file, delete roster.json and repeat the command with `--parameters`. Do that before anyone"
+                    + " deals, because a member's directory signs for one roster only.")
     void createRoster(
             @Option(
                             names = "--exchange",
@@ -133,7 +138,13 @@ public final class CeremonyCommand {
     @Command(
             name = "verify",
             description =
-                    "Step 4: checks the dealings, complains about invalid shares, and compares the genesis digest with the other members' results.")
+                    "Step 4: checks the dealings, complains about invalid shares, and compares the genesis digest with the other members' results.",
+            footer = "%nAn excluded dealer stays a member and gets its shares, but contributes no randomness. The"
+                    + " reasons are `no_dealing`, `conflicting_dealings`, `malformed_dealing`, `invalid_shares`"
+                    + " (proved by a complaint) and `degenerate_sum` (a member's summed share is zero or a"
+                    + " duplicate, which can exclude an honest dealer). At least a quorum of dealers must qualify."
+                    + " False complaints, and files that nobody in the roster has signed, are reported and ignored."
+                    + " A file has at most 256 KiB, and a directory at most 2,048 files.")
     void verifyDealings(@Mixin CeremonyOptions options) {
         Participant participant = options.openParticipant();
         Roster roster = participant.getRoster();
@@ -157,7 +168,11 @@ public final class CeremonyCommand {
     @Command(
             name = "install",
             description =
-                    "Step 5: derives this member's shares and writes its validator's files. Works also for a member that ran only init.")
+                    "Step 5: derives this member's shares and writes its validator's files. Works also for a member that ran only init.",
+            footer = "%nWrites only missing files, so it also restores lost shares. It initializes the store only"
+                    + " if D has no share file or validator.toml, and X has no installation record of this member."
+                    + " If you repeat it on a backup from before step 5, with a copy of X that lacks that record,"
+                    + " delete the new data directory before you start the validator.")
     void installValidator(
             @Mixin CeremonyOptions options,
             @Mixin GenesisDigestOption digestOption,

@@ -30,7 +30,8 @@ public final class ReceiptCommand {
 
     @Command(
             name = "fetch",
-            description = "Prints the verified receipt of an entry, with a member's or a reader's key.")
+            description = "Prints the verified receipt of an entry, with a member's or a reader's key.",
+            footer = "%nA member's key gets only that member's receipts.")
     void fetchReceipt(@Mixin ConfigOption configOption, @Mixin EntryOptions entry) {
         Receipt receipt = HistoryQueries.runQuery(
                 configOption.getFile(), history -> entry.findEntry(history::fetchReceipt, history::fetchReceipt));
@@ -39,7 +40,11 @@ public final class ReceiptCommand {
         }
     }
 
-    @Command(name = "verify", description = "Verifies a file of receipt lines. Fails at the first invalid line.")
+    @Command(
+            name = "verify",
+            description = "Verifies a file of receipt lines. Fails at the first invalid line.",
+            footer = "%nChecks every field against the genesis file, and prints `verified_count`. A file without"
+                    + " receipts is an error.")
     void verifyReceipts(
             @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The genesis file.")
                     Path genesisFile,

@@ -31,7 +31,16 @@ import picocli.CommandLine.Option;
 /** {@code nauset status}. */
 @Command(
         name = "status",
-        description = "Prints each validator's own report as a JSON line. Fails unless all of them answer.")
+        description = "Prints each validator's own report as a JSON line. Fails unless all of them answer.",
+        footer = {
+            "%nAccepts the configuration of a gateway, reader or member. A line has the fields of"
+                    + " `ValidatorStatus` in nauset.proto and `notes` on what needs attention, or else"
+                    + " `validator_index` and `error`. Nothing in it is verified.",
+            "%nIn the table, AGE MS is the time since the last checkpoint, SAFE TO is what /maintenancez"
+                    + " permits (`wipe`, only `restart`, or `nothing`), and STORED HEIGHTS has the newest ranges of"
+                    + " stored blocks. A validator counts as active if it signs, and is neither muted, stalled nor"
+                    + " behind."
+        })
 public final class StatusCommand implements Runnable {
 
     @Mixin

@@ -34,7 +34,21 @@ import picocli.CommandLine.Option;
 /** {@code nauset submit}. */
 @Command(
         name = "submit",
-        description = "Submits each line of standard input, in order, and prints one verified receipt per line.")
+        description = "Submits each line of standard input, in order, and prints one verified receipt per line.",
+        footer = {
+            "%nA payload is a line without its LF or CRLF. Blank lines and a byte-order mark are skipped,"
+                    + " and a NUL byte or any other CR is refused. Only a regular file may end without a line end,"
+                    + " because such a line from a pipe may be truncated. Base64 must not be wrapped: `{ base64 -w0"
+                    + " FILE; echo; }`.",
+            "%nThe command keeps no state. It claims its key at a quorum of validators, so a second"
+                    + " `submit` with that key waits until the first has ended or has been unreachable for 10 s. The"
+                    + " client libraries take no claim, so do not share the key with an application.",
+            "%nAfter a failure nothing further is submitted. For each submitted line without a receipt,"
+                    + " the error says whether it is final, never will be, or may still become final. Check the last"
+                    + " kind with `tail` before you submit it again, and after SIGKILL every line without a receipt."
+                    + " An expired or undeliverable line prints its receipt and fails the command. After SIGTERM,"
+                    + " SIGINT or SIGHUP, receipts are printed for up to 5 s more."
+        })
 public final class SubmitCommand implements Callable<Integer> {
     @Mixin
     ConfigOption configOption;

@@ -22,7 +22,13 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nauset tail}. */
-@Command(name = "tail", description = "Prints verified entries as JSON lines, and waits for future positions.")
+@Command(
+        name = "tail",
+        description = "Prints verified entries as JSON lines, and waits for future positions.",
+        footer = "%nNeeds a reader's configuration, and changes validator when one fails, lies or lags. A line"
+                + " has `position`, `kind`, `member`, `gateway`, `sequence`, `ordinal`, `height`, `timestamp`,"
+                + " any `attributes` and `payload_base64`. A watermark's line has `watermark` and"
+                + " `next_position`.")
 public final class TailCommand implements Runnable {
     @Mixin
     ConfigOption configOption;

@@ -35,7 +35,18 @@ public final class ClusterCommand {
 
     record StatusLine(int validator, String state, @Nullable Long pid) {}
 
-    @Command(name = "init", description = "Writes the files of a test cluster. One dealer generates all keys.")
+    @Command(
+            name = "init",
+            description = "Writes the files of a test cluster. One dealer generates all keys.",
+            footer = {
+                "%nD gets genesis.json, validators/I/ (validator.toml, keys/, data/ and later validator.log),"
+                        + " members/I/member.toml, gateways/G.toml, reader.toml for a reader of member 0, and"
+                        + " observers/I/ (observer.toml and reader.toml). All paths in them are relative, so D can be"
+                        + " moved.",
+                "%nWith `--hosts`, copy D to each host before any validator has run. Then run `cluster start`"
+                        + " on all hosts at about the same time, because a validator is ready only once it reaches a"
+                        + " quorum."
+            })
     void initializeCluster(
             @Mixin DirectoryOption option,
             @Option(names = "--validators", required = true, paramLabel = "N", description = "4 to 256.")
@@ -90,7 +101,11 @@ public final class ClusterCommand {
         System.out.println(cluster.genesis().computeSigningContext().clusterId());
     }
 
-    @Command(name = "start", description = "Starts the local validators and waits until they are ready.")
+    @Command(
+            name = "start",
+            description = "Starts the local validators and waits until they are ready.",
+            footer = "%nA validator is local if its peer address belongs to this machine. If the command fails, it"
+                    + " stops the validators that it has started.")
     void startCluster(
             @Mixin DirectoryOption option,
             @Option(
@@ -106,13 +121,19 @@ public final class ClusterCommand {
                 "%d validators are ready.%n", cluster.getValidatorIndexes().size());
     }
 
-    @Command(name = "stop", description = "Stops the local validators.")
+    @Command(
+            name = "stop",
+            description = "Stops the local validators.",
+            footer = "%nSends SIGTERM, and SIGKILL after 15 s.")
     void stopCluster(@Mixin DirectoryOption option) throws IOException, InterruptedException {
         System.err.printf(
                 "Stopped %d validators.%n", LocalCluster.open(option.directory).stopValidators());
     }
 
-    @Command(name = "status", description = "Prints the state of each local validator. Fails unless all are ready.")
+    @Command(
+            name = "status",
+            description = "Prints the state of each local validator. Fails unless all are ready.",
+            footer = "%nEach line has `validator`, `pid` and a `state` of `ready`, `not_ready` or `stopped`.")
     void printStatus(@Mixin DirectoryOption option) throws IOException {
         LocalCluster cluster = LocalCluster.open(option.directory);
         Map<Integer, ProcessHandle> processes = cluster.findProcesses();

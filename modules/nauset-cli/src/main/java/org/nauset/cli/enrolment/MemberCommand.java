@@ -118,7 +118,11 @@ public final class MemberCommand {
         }
     }
 
-    @Command(name = "clients", description = "Lists the member's gateways and readers. A reader's key suffices.")
+    @Command(
+            name = "clients",
+            description = "Lists the member's gateways and readers. A reader's key suffices.",
+            footer = "%nEach line has `client_id`, `role`, `public_key`, `is_revoked`, `lowest_open_sequence` and"
+                    + " `next_ordinal`, as one validator that is up to date reports them.")
     void listClients(@Mixin ConfigOption configOption) {
         try (StandardOutput output = new StandardOutput()) {
             for (RegisteredClient client :
@@ -151,7 +155,9 @@ public final class MemberCommand {
 
     @Command(
             name = "publish-key",
-            description = "Publishes the keyring's unpublished encryption key, which it creates if there is none.")
+            description = "Publishes the keyring's unpublished encryption key, which it creates if there is none.",
+            footer = "%nWithout `--public-key`, each run that finds no unpublished key rotates the key. A member"
+                    + " may publish 64 keys per epoch.")
     void publishKey(
             @Mixin MemberOptions options,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)

@@ -43,7 +43,7 @@ public final class GatewayCommand {
                 names = "--state-dir",
                 required = true,
                 paramLabel = "D",
-                description = "Holds the bearer token and the SQLite journal.")
+                description = "Holds the bearer token and the SQLite journal. Keep it on a local disk.")
         Path stateDirectory;
 
         @Mixin
@@ -52,7 +52,9 @@ public final class GatewayCommand {
         @Option(
                 names = "--journal-url",
                 paramLabel = "URL",
-                description = "A jdbc:postgresql: URL, in place of the SQLite journal.")
+                description =
+                        "A PostgreSQL journal in place of SQLite: jdbc:postgresql://HOST:PORT/DATABASE?user=NAME. Put"
+                                + " the password in ~/.pgpass, or in the file that PGPASSFILE names.")
         @Nullable
         String journalUrl;
 
@@ -71,7 +73,10 @@ public final class GatewayCommand {
 
     @Command(
             name = "serve",
-            description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.")
+            description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.",
+            footer = "%nAny signal may stop it at any time; after SIGTERM or SIGINT it waits up to 3 s for pending"
+                    + " outcomes. It exits with code 1 if the cluster rejects its key, another program uses that"
+                    + " key, or its certificate has expired.")
     void serveRequests(@Mixin ServeOptions options) throws Exception {
         JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.readForBatching(options.configOption.getFile());

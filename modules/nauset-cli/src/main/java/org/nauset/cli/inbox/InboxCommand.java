@@ -75,7 +75,8 @@ public final class InboxCommand {
 
     @Command(
             name = "tail",
-            description = "Prints verified entries with their plaintext as JSON lines, and waits for future ones.")
+            description = "Prints verified entries with their plaintext as JSON lines, and waits for future ones.",
+            footer = "%nA line has the fields of an inbox entry of the HTTP reader.")
     void printEntries(
             @Mixin ConfigOption configOption,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)

@@ -68,7 +68,12 @@ public final class ReconfigureCommand {
 
     @Command(
             name = "propose",
-            description = "Writes the next configuration. Without changes it is a refresh, which renews all shares.")
+            description = "Writes the next configuration. Without changes it is a refresh, which renews all shares.",
+            footer = "%nAt least f + 1 current members must remain and not be absent. `max_payload_bytes`,"
+                    + " `max_envelope_bytes`, `sequence_window` and the protocol version cannot decrease, and"
+                    + " `gc_depth` is fixed. Parameters that have their default for the validator count follow the"
+                    + " new count. `max_unit_bytes` must hold about 260 bytes per validator in both epochs. Member"
+                    + " indexes end at 4,095.")
     void proposeChange(
             @Mixin ReviewOptions options,
             @Mixin ProposalOptions changes,
@@ -134,7 +139,20 @@ public final class ReconfigureCommand {
 
     @Command(
             name = "status",
-            description = "Prints the epoch, the approvals so far and the members for which a change waits.")
+            description = "Prints the epoch, the approvals so far and the members for which a change waits.",
+            footer = {
+                "%nAccepts any client's configuration. The JSON line has the newest verified epoch: `epoch`,"
+                        + " `start_height`, `protocol_version`, `members`, `absent_members`, `next_member_index`,"
+                        + " `parameters` and `quorum_size`.",
+                "%n`phase` is `stable`, `dealing` until a quorum of dealings is ordered (`dealing_count`), or"
+                        + " `preparing` until the validators are ready. `proposal_digest` identifies the running change."
+                        + " `pending_approvals` has each proposal's `approval_count` and `missing_members`; a null"
+                        + " digest is the cancellation.",
+                "%n`blocking_members` lists the validators for which the others wait. It includes the cause,"
+                        + " but a liar can add others. `waiting_for` and `obstacles` are each validator's own account of"
+                        + " the signatures that it lacks and of why it is not ready. `errors` lists the validators that"
+                        + " gave no answer."
+            })
     void printStatus(
             @Mixin ConfigOption configOption,
             @Option(

@@ -21,7 +21,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code nauset validator import-archive}. */
-@Command(name = "import-archive", description = "Verifies the blocks of a copy, and adds those that the archive lacks.")
+@Command(
+        name = "import-archive",
+        description = "Verifies the blocks of a copy, and adds those that the archive lacks.",
+        footer = "%nThe validator may be running. The command prints `added_block_count` and"
+                + " `rejected_block_count`, and fails unless the latter is 0. A log's last blocks are imported"
+                + " only once the archive has reached the end of their file.")
 final class ImportArchiveCommand implements Callable<Integer> {
     record ResultLine(long addedBlockCount, long rejectedBlockCount) {}
 

@@ -24,7 +24,12 @@ import picocli.CommandLine.Option;
         description = "Runs and maintains one validator.",
         subcommands = {JoinCommand.class, ImportArchiveCommand.class})
 public final class ValidatorCommand {
-    @Command(name = "run", description = "Runs one validator in the foreground, until SIGTERM or SIGINT.")
+    @Command(
+            name = "run",
+            description = "Runs one validator in the foreground, until SIGTERM or SIGINT.",
+            footer = "%nA failed write or fsync, unless the disk is full, a violated invariant or an exception on"
+                    + " any thread logs one error and exits with code 1. Nothing unsaved is ever acknowledged, so"
+                    + " SIGKILL is safe too.")
     int runValidator(@Mixin ConfigOption configOption) {
         LibraryPreloader.startPreloading();
         return Validator.run(ValidatorConfig.read(configOption.getFile()), ValidatorExtensions.NONE);

@@ -41,16 +41,16 @@ import org.nauset.validator.runtime.Validator;
 import org.nauset.validator.runtime.ValidatorExtensions;
 
 /** Four validators and one observer inside the test JVM, with TLS, signatures and fsync. */
-final class ObservedCluster implements AutoCloseable {
+public final class ObservedCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int VALIDATOR_COUNT = 4;
 
-    final ClusterLayout layout;
+    public final ClusterLayout layout;
 
     /** Closed in reverse order. */
     private final Deque<Runnable> cleanups = new ArrayDeque<>();
 
-    ObservedCluster(Path directory) {
+    public ObservedCluster(Path directory) {
         layout = new ClusterLayout(directory);
         int nodeCount = VALIDATOR_COUNT + 1;
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
@@ -79,12 +79,12 @@ final class ObservedCluster implements AutoCloseable {
         TextFiles.writeText(file, edit.apply(TextFiles.readText(file, 1 << 16)));
     }
 
-    ObserverConfig readObserverConfig() {
+    public ObserverConfig readObserverConfig() {
         return ObserverConfig.read(getObserverFile("observer.toml"));
     }
 
     /** @param chunkFilters by validator index; each returns what is sent to an observer instead of a chunk, or null */
-    List<Validator> startValidators(Map<Integer, ChunkFilter> chunkFilters) {
+    public List<Validator> startValidators(Map<Integer, ChunkFilter> chunkFilters) {
         return IntStream.range(0, VALIDATOR_COUNT)
                 .mapToObj(index -> {
                     ChunkFilter filter = chunkFilters.getOrDefault(index, chunk -> chunk);
@@ -101,7 +101,7 @@ final class ObservedCluster implements AutoCloseable {
                 .toList();
     }
 
-    Observer startObserver() {
+    public Observer startObserver() {
         ObserverConfig config = readObserverConfig();
         Observer observer = ObserverProcess.startObserver(config, openContext(config.reader()), /* isDemoted= */ false);
         cleanups.push(observer::close);
@@ -144,7 +144,7 @@ final class ObservedCluster implements AutoCloseable {
     }
 
     @FunctionalInterface
-    interface ChunkFilter extends ServerInterceptor {
+    public interface ChunkFilter extends ServerInterceptor {
         @Nullable
         SyncChunk filterChunk(SyncChunk chunk);
 

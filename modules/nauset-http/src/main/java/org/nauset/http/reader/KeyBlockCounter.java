@@ -31,7 +31,8 @@ final class KeyBlockCounter {
             if (sampledCounts.put(memberIndex, count) == null) {
                 registry.addCounter(
                         "reader_checked_key_blocks",
-                        "Key blocks that were not cached, by the sender's member.",
+                        "Key blocks that were not cached, by the sender's member. A rate near that of the entries"
+                                + " shows a hostile sender.",
                         () -> sampledCounts.getOrDefault(memberIndex, 0L),
                         "sender",
                         memberIndex.toString());

@@ -76,12 +76,15 @@ final class PageResource implements HttpService.Resource {
         registry.addCounter("reader_served_entries", "Entries in responses.", servedCount::sum, labels);
         registry.addGauge("reader_open_streams", "Streams from the cluster.", feeds::getFeedCount, labels);
         registry.addCounter(
-                "reader_opened_streams", "Streams that a request has opened.", feeds::getOpenedCount, labels);
+                "reader_opened_streams",
+                "Streams that a request has opened. If this keeps rising, add an instance.",
+                feeds::getOpenedCount,
+                labels);
         registry.addGauge("reader_buffered_bytes", "Formatted entries in memory.", feeds::getSizeBytes, labels);
         if (kind == StreamKind.INBOX) {
             registry.addCounter(
                     "reader_key_unavailable_pages",
-                    "Responses that end with an entry whose key the keyring lacks.",
+                    "Responses that end with an entry whose key the keyring lacks. Alert on any increase.",
                     undecidedPageCount::sum);
         }
     }

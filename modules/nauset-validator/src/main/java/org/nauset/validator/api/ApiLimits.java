@@ -7,7 +7,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.validator.api.fairness.SharedResource;
 
 /**
- * The limits on clients' use of one validator. docs/grpc-api.md lists them.
+ * The limits on clients' use of one validator. docs/grpc-api.md states those that a client must observe.
  *
  * @param maxConnectionCount authenticated and unauthenticated connections together
  * @param minIdleTime without input, after which an authenticated connection yields to an equal one at the capacity

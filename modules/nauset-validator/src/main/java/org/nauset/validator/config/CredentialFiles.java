@@ -23,6 +23,7 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
@@ -38,6 +39,32 @@ import org.nauset.protocol.tls.ValidatorTrustManager;
  *
  * @param keyUri replaces validatorKeyFile and tlsIdentityFile
  */
+@Setting(
+        key = "validator_key_file",
+        defaultValue = "keys/validator.key",
+        description = "Signs units, until a reconfiguration replaces the key.")
+@Setting(
+        key = "tls_identity_file",
+        defaultValue = "keys/tls.pem",
+        description = "The TLS key and certificate, which the validator key endorses.")
+@Setting(
+        key = "key_uri",
+        description = "The validator key in an HSM, in place of the previous two files. The HSM then also wraps the"
+                + " shares.")
+@Setting(
+        key = "beacon_share_file",
+        defaultValue = "keys/beacon-share.key",
+        description = "The genesis share of the beacon key.")
+@Setting(
+        key = "checkpoint_share_file",
+        defaultValue = "keys/checkpoint-share.key",
+        description = "The genesis share of the checkpoint key. Both shares may be missing once"
+                + " `epoch_key_directory` has content.")
+@Setting(
+        key = "epoch_key_directory",
+        defaultValue = "keys/epochs",
+        description = "A writable directory for the shares and keys of later epochs. Like every key file, it must"
+                + " be outside `data_directory`.")
 record CredentialFiles(
         @Nullable KeyUri keyUri,
         Path validatorKeyFile,

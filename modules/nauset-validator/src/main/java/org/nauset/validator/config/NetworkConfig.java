@@ -4,6 +4,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.GenesisMember;
 import org.nauset.protocol.genesis.Member;
@@ -14,6 +15,29 @@ import org.nauset.protocol.genesis.Member;
  * @param peerAddresses by member index, local overrides of the members' addresses
  * @param syncBytesPerSecond the rate at which blocks and snapshots are served, to all peers together
  */
+@Setting(
+        key = "peer_listen_address",
+        defaultValue = "the genesis peer address",
+        description = "Where other validators connect. Set it for an added member, after an address change, and"
+                + " behind NAT.")
+@Setting(
+        key = "client_listen_address",
+        defaultValue = "the genesis client address",
+        description = "Where clients connect. The same applies.")
+@Setting(
+        key = "metrics_listen_address",
+        defaultValue = "127.0.0.1:9464",
+        description = "Metrics and health checks, in plain HTTP without authentication.")
+@Setting(
+        key = "peer_addresses.<index>",
+        defaultValue = "the member's announced address",
+        description = "Where to dial that validator, which may be a future member. A host name is looked up at"
+                + " every dial.")
+@Setting(
+        key = "sync_bytes_per_second",
+        defaultValue = "48 MiB",
+        description = "Limits the rate at which old blocks and snapshots are served, to all peers together. Higher"
+                + " values have no effect.")
 public record NetworkConfig(
         NetworkAddress peerListenAddress,
         NetworkAddress clientListenAddress,

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.s3.S3Config;
 import org.nauset.storage.StoreSettings;
@@ -17,6 +18,45 @@ import org.nauset.storage.StoreSettings;
  * @param objectStore receives the archive's complete files, or null
  * @param minFreeDiskBytes the free space below which submissions are refused
  */
+@Setting(
+        key = "data_directory",
+        defaultValue = "data",
+        description = "The log. A missing directory counts as a lost disk.")
+@Setting(
+        key = "retention_bytes",
+        defaultValue = "unlimited",
+        description = "The size above which the oldest blocks leave `data_directory`.")
+@Setting(
+        key = "archive_directory",
+        description = "Receives every block, and must be outside `data_directory`. Without it, retention deletes"
+                + " this node's only copy.")
+@Setting(
+        key = "archive_first_height",
+        defaultValue = "1",
+        description = "The lowest height that the archive must hold.")
+@Setting(
+        key = "archive_url",
+        description = "The S3 bucket to which the archive's files move: `https://HOST[:PORT]/BUCKET[/PREFIX]`."
+                + " Requests go to that host alone, without proxies, redirects, instance metadata or AWS"
+                + " variables. Plain http is accepted only on loopback.")
+@Setting(key = "archive_region", defaultValue = "us-east-1", description = "The bucket's region.")
+@Setting(
+        key = "archive_credentials_file",
+        description = "A TOML file with `access_key_id` and `secret_access_key`, which other users cannot read. A"
+                + " change needs no restart.")
+@Setting(
+        key = "min_free_disk_bytes",
+        defaultValue = "1 GiB",
+        description =
+                "The free space below which submissions are refused. Below half of it, the disk counts as" + " full.")
+@Setting(
+        key = "block_cache_bytes",
+        defaultValue = "64 MiB",
+        description = "The heap for the newest blocks, and as much again for recently read ones.")
+@Setting(
+        key = "scrub_bytes_per_second",
+        defaultValue = "32 MiB",
+        description = "The rate at which each of the two directories is read to find damage.")
 public record StorageConfig(
         Path dataDirectory,
         long retentionBytes,

@@ -1,8 +1,26 @@
 package org.nauset.validator.config;
 
 import org.nauset.protocol.file.ConfigFile;
+import org.nauset.protocol.file.Setting;
 
 /** The sizes of the thread pools. All pools share the processors, so most defaults are a fraction of them. */
+@Setting(
+        key = "peer_thread_count",
+        defaultValue = "p / 2, from 1 to 4",
+        description = "Peer TLS, unit signatures and payload digests.")
+@Setting(key = "client_thread_count", defaultValue = "p / 2, from 1 to 8", description = "Client calls.")
+@Setting(
+        key = "critical_thread_count",
+        defaultValue = "p / 2, from 2 to 4",
+        description = "The beacon, Merkle trees and checkpoints.")
+@Setting(
+        key = "verification_thread_count",
+        defaultValue = "p - 1, from 1 to 16",
+        description = "Gateway signatures in other validators' units.")
+@Setting(
+        key = "background_thread_count",
+        defaultValue = "p / 2, from 2 to 4",
+        description = "Serving and verifying history.")
 public record ThreadCounts(
         int peerThreadCount,
         int clientThreadCount,

@@ -11,11 +11,77 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.EpochProofFile;
 import org.nauset.protocol.file.GenesisFile;
+import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 
-/** The content of validator.toml, with the files that it names. docs/configuration.md describes every key. */
+/** The content of validator.toml, with the files that it names. */
+@Setting(key = "genesis_file", defaultValue = "required", description = "The cluster's definition.")
+@Setting(key = "validator_index", defaultValue = "required", description = "The index of the validator's member.")
+@Setting(
+        key = "epoch_file",
+        defaultValue = "epochs.json, if it exists",
+        description = "Epoch proofs to import, for a validator that knows no current peer or has lost"
+                + " `epoch_key_directory`.")
+@Setting(
+        key = "round_interval_millis",
+        defaultValue = "50, or n / 2 above 100 validators",
+        description = "The shortest time between own units. A shorter one lowers latency and costs CPU time. Keep"
+                + " it within a factor of 1.5 of the other validators', whose inbound rate limits follow their"
+                + " own value.")
+@Setting(
+        key = "idle_round_interval_millis",
+        defaultValue = "500",
+        description = "The same while nothing waits to be ordered. From 1,000 on, the first instruction after an"
+                + " idle period is slower. Values above 2,500 act as 2,500.")
+@Setting(
+        key = "input_poll_interval_millis",
+        defaultValue = "2",
+        description = "Peer messages that arrive more often than this are processed in batches at this interval,"
+                + " which saves CPU time. With 0, each message wakes the consensus thread.")
+@Setting(
+        key = "checkpoint_share_delay_millis",
+        defaultValue = "0",
+        description = "How long a checkpoint share may wait to join the next unit's packets, which saves CPU time"
+                + " and delays receipts.")
+@Setting(
+        key = "high_load_threshold_per_second",
+        defaultValue = "48,000",
+        description = "The rate of instructions from which the next three settings apply. They grow from nothing at"
+                + " this rate to their full value at twice this rate.")
+@Setting(
+        key = "high_load_merge_delay_millis",
+        defaultValue = "400",
+        description = "How long an envelope waits for its gateway's next ones, so that they share one signature.")
+@Setting(
+        key = "high_load_flush_delay_millis",
+        defaultValue = "150",
+        description = "How long checkpoint shares and attestations wait for the next unit, so that a round needs"
+                + " one write per peer.")
+@Setting(
+        key = "high_load_round_interval_millis",
+        defaultValue = "125",
+        description = "The round interval, unless the units of more than f validators would be nearly full.")
+@Setting(
+        key = "warm_up_millis",
+        defaultValue = "15,000, or 0 below 32 genesis validators",
+        description =
+                "How long after its start a validator uses that round interval and flush delay under any" + " load.")
+@Setting(
+        key = "shares_verification",
+        defaultValue = "true",
+        description = "With false, the validator checks every gateway signature itself, instead of accepting f + 1"
+                + " attestations.")
+@Setting(
+        key = "unit_cache_bytes",
+        defaultValue = "an eighth of the heap, at least 128 MiB",
+        description = "The heap for the payloads of unordered units. The others are read from the log.")
+@Setting(
+        key = "uplink_bytes_per_second",
+        defaultValue = "estimated",
+        description = "What the validator can send to all peers together. It forwards the envelopes that its uplink"
+                + " cannot carry to other validators.")
 public record ValidatorConfig(
         Genesis genesis,
         int validatorIndex,

@@ -40,7 +40,8 @@ public final class ConsensusMetrics {
         return memberIndex -> {
             metrics.addCounter(
                     "quorum_completions",
-                    "Rounds of this epoch in which this creator's unit was the last that the quorum needed.",
+                    "Rounds of this epoch in which this creator's unit was the last that the quorum needed. The"
+                            + " highest rate shows who sets the pace.",
                     () -> consensusMetrics.computeForMember(
                             memberIndex,
                             (core, index) -> core.quorumCompletionCounts().get(index)),
@@ -106,7 +107,9 @@ public final class ConsensusMetrics {
         for (RoundWait reason : RoundWait.values()) {
             metrics.addCounter(
                     "round_wait_seconds",
-                    "Time in this epoch for which the next own unit has waited, by reason.",
+                    "Time in this epoch for which the next own unit has waited: for a quorum of units, linkable"
+                            + " parents, the round interval, signature checks, checkpoints, a pause at a limit, an HSM's"
+                            + " signature or its predecessor's sync.",
                     () -> status.get().core().roundWaitMillis().getOrDefault(reason, 0L) / 1000.0,
                     "reason",
                     reason.name().toLowerCase(Locale.ROOT));

@@ -27,7 +27,8 @@ final class CreditMetrics {
         for (CreditStatistics.Limit limit : CreditStatistics.Limit.values()) {
             metrics.addGauge(
                     "credit_limited",
-                    "1 while credit is scarce for lack of this resource.",
+                    "1 while credit is scarce for lack of this resource. unit_size means the genesis limits, and"
+                            + " finality_latency the disk or the other validators.",
                     () -> credit.getStatistics().limits().contains(limit) ? 1 : 0,
                     "resource",
                     limit.name().toLowerCase(Locale.ROOT));

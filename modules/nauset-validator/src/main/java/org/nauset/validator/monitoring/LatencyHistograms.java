@@ -18,10 +18,15 @@ public record LatencyHistograms(
         };
         return new LatencyHistograms(
                 metrics.addHistogram(
-                        "finality_latency", "From accepting an envelope to its certified block.", finalityBucketMillis),
+                        "finality_latency",
+                        "From accepting an envelope to its certified block. It omits the gateway's hops, and"
+                                + " envelopes that never complete.",
+                        finalityBucketMillis),
                 metrics.addHistogram("fsync_duration", "One fsync of a file in the data directory.", shortBucketMillis),
                 metrics.addHistogram(
-                        "unit_broadcast_delay", "From creating an own unit to broadcasting it.", shortBucketMillis),
+                        "unit_broadcast_delay",
+                        "From creating an own unit to broadcasting it, with the fsync.",
+                        shortBucketMillis),
                 metrics.addHistogram(
                         "unit_ordering_delay",
                         "From broadcasting an own unit to signing its block.",

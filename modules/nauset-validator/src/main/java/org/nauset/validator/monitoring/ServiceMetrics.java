@@ -80,7 +80,8 @@ public final class ServiceMetrics {
                 member);
         metrics.addGauge(
                 "member_outdated_clients",
-                "Recently used keys whose programs lack the newest protocol version.",
+                "Keys that have called within a day, and whose programs lack the newest protocol version. The"
+                        + " log names each once.",
                 () -> server.getCounters().getOutdatedClients().countClients(memberIndex),
                 "member",
                 member);

@@ -30,7 +30,7 @@ public final class StorageMetrics {
                 () -> archive.get().problem() == null ? 0 : 1);
         metrics.addGauge(
                 "archive_lag_blocks",
-                "Blocks in the data directory that the archive lacks.",
+                "Blocks in the data directory that the archive lacks; up to 100 is normal.",
                 () -> archive.get().lagBlockCount());
         metrics.addGauge(
                 "archive_free_bytes",

@@ -43,7 +43,11 @@ import picocli.CommandLine.Parameters;
 /** {@code nauset export}. */
 @Command(
         name = "export",
-        description = "Prints a range of verified entries as JSON lines, from a cluster or from directories.")
+        description = "Prints a range of verified entries as JSON lines, from a cluster or from directories.",
+        footer = "%nPrints the lines of `tail`. It verifies every block and fails at a gap, so exit code 0"
+                + " means that the range is complete. An end that the source has not reached is an error. With"
+                + " `--config`, the default end and `--member` need a cluster that is ordering. With"
+                + " `--genesis`, a member's name or an added member needs current `--epochs`.")
 public final class ExportCommand implements Runnable {
     /** Each task holds one block and its text. */
     private static final int PARALLELISM = Math.min(32, Runtime.getRuntime().availableProcessors());
@@ -65,7 +69,10 @@ public final class ExportCommand implements Runnable {
     @Nullable
     Path genesisFile;
 
-    @Parameters(paramLabel = "DIR", description = "With --genesis: a data directory, an archive directory or both.")
+    @Parameters(
+            paramLabel = "DIR",
+            description = "With --genesis: a data directory, an archive directory, a .toml file with `archive_url`, or"
+                    + " several of them.")
     List<Path> directories = new ArrayList<>();
 
     @Option(names = "--from", paramLabel = "P", description = "The first position. Default: 0, or the first in DIR.")

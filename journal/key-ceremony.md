@@ -40,7 +40,7 @@ Only the chosen protocol was built; the others were rejected on paper.
 
 ## Results
 
-The timings are in [docs/ceremony.md](../docs/ceremony.md#cost). A member's slowest step at 150 members took 3.5 s and 6.7 CPU-seconds;
+The timings are in [a separate entry](component-measurements.md#the-key-ceremony). A member's slowest step at 150 members took 3.5 s and 6.7 CPU-seconds;
 `init`, which is mostly the JVM's start, took 1.3 s. For those single-step timings the other members' results were signed without
 recomputing them. In the whole-ceremony runs, every present member verified and every member installed. The cheating runs cycle
 through 14 kinds of misbehaviour.

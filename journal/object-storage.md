@@ -7,4 +7,4 @@ A validator writes 1.5 TB a day, which banks keep in object storage. No reply of
 - Frames hold 1 MiB, in place of the planned frame per block. Objects are read through a read-only view of the archive, in place of the planned fourth tier. Neither alternative was built or measured.
 - Indexes stay local. A long outage of the store fills the archive's volume and then the data disk, and that validator then stops signing.
 
-[The manual](../docs/object-storage.md#measurements) has the read rates. Not tried: HTTPS, AWS, Object Lock, and uploads under load.
+[A separate entry](component-measurements.md#reading-from-object-storage) has the read rates. Not tried: HTTPS, AWS, Object Lock, and uploads under load.

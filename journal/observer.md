@@ -50,7 +50,7 @@ Two defects appeared only on real processes, with four validators on two busy co
 
 ## Measured, and tried by hand
 
-[The manual](../docs/observer.md#measurements) has the figures at 40,000/s. The threads that serve the observer took 0.04 to 0.05 cores of all four validators together. Their total
+[A separate entry](component-measurements.md#the-observer) has the figures at 40,000/s. The threads that serve the observer took 0.04 to 0.05 cores of all four validators together. Their total
 rose by 0.08 to 0.21 cores, which includes TLS; but the phase without an observer came last, with the most compiled code, so that overstates it.
 On two saturated cores without the start-up cache, a promotion took 9.7 to 14.0 s in five runs, and 27 s or more in the run with the freeze.
 

@@ -1,4 +1,4 @@
-# See docs/containers.md.
+# See docs/installation.md#containers.
 
 # Required: the image's reference, preferably with its digest.
 image: ""

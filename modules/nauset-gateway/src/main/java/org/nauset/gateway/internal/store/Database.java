@@ -20,6 +20,9 @@ public interface Database extends AutoCloseable {
     /** An SQL expression of type BIGINT that changes when a restore rewrites a row, unless every restore is atomic. */
     String getRowVersionExpression();
 
+    /** Whether a parameter may be an array. */
+    boolean supportsArrays();
+
     /** Whether the database has found its own files damaged. */
     boolean isCorruption(SQLException exception);
 

@@ -107,7 +107,7 @@ final class KeySums {
         return true;
     }
 
-    /** The next buckets to split; none unless the buckets are full. */
+    /** The next buckets to split, which are adjacent; none unless the buckets are full. */
     List<Bucket> listFullBuckets(int maxCount) {
         int endPrefix = isFull(totals.rowCount()) ? Math.min(level.sums.length, splitCount + maxCount) : splitCount;
         return IntStream.range(splitCount, endPrefix)

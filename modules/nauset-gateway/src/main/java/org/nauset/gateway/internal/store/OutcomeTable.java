@@ -62,9 +62,13 @@ public final class OutcomeTable {
                 Table.OUTCOMES,
                 rows.stream().filter(row -> !presentKeys.contains(row.key())).toList());
         keys.stream().filter(key -> !presentKeys.contains(key)).forEach(keySums::addKey);
-        List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets(rows.size());
+        // A split reads every key of its bucket, so a faster pace would halve the rate of the journal while it lasts.
+        List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets((rows.size() + 1) / 2);
         if (!fullBuckets.isEmpty()) {
-            keySums.splitBuckets(fullBuckets.size(), readBuckets(fullBuckets));
+            RowStore.KeyRange range = new RowStore.KeyRange(
+                    fullBuckets.get(0).toRange().firstKey(),
+                    fullBuckets.get(fullBuckets.size() - 1).toRange().lastKey());
+            keySums.splitBuckets(fullBuckets.size(), readBuckets(fullBuckets, List.of(range)));
         }
     }
 
@@ -83,14 +87,17 @@ public final class OutcomeTable {
     private Set<Bytes> selectPresentKeys(List<Bytes> keys) throws JournalException {
         Set<Bytes> presentKeys = new LinkedHashSet<>(keys);
         presentKeys.removeIf(key -> !keySums.mayContainKey(key));
+        List<KeySums.Bucket> buckets =
+                presentKeys.stream().map(keySums::findBucket).distinct().toList();
         presentKeys.retainAll(new HashSet<>(readBuckets(
-                presentKeys.stream().map(keySums::findBucket).distinct().toList())));
+                buckets, buckets.stream().map(KeySums.Bucket::toRange).toList())));
         return presentKeys;
     }
 
-    private List<Bytes> readBuckets(List<KeySums.Bucket> buckets) throws JournalException {
-        List<Bytes> keys = store.listOutcomeKeys(
-                buckets.stream().map(KeySums.Bucket::toRange).toList());
+    /** @param ranges they cover exactly the buckets */
+    private List<Bytes> readBuckets(List<KeySums.Bucket> buckets, List<RowStore.KeyRange> ranges)
+            throws JournalException {
+        List<Bytes> keys = store.listOutcomeKeys(ranges);
         if (!keySums.confirmKeys(buckets, keys)) {
             throw recordDamage("the index of key_digest differs from the rows");
         }

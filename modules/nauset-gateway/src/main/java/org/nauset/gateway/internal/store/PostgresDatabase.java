@@ -77,6 +77,11 @@ public final class PostgresDatabase implements Database {
         return "xmin::text::bigint";
     }
 
+    @Override
+    public boolean supportsArrays() {
+        return true;
+    }
+
     /** The class XX has data_corrupted, index_corrupted and the internal errors that damaged pages cause. */
     @Override
     public boolean isCorruption(SQLException exception) {

@@ -51,7 +51,6 @@ public final class PostgresUrl {
         properties.setProperty("hostRecheckSeconds", "0");
         properties.setProperty("connectTimeout", "5");
         properties.setProperty("socketTimeout", "15");
-        properties.setProperty("reWriteBatchedInserts", "true");
         // The details of an error would quote payloads.
         properties.setProperty("logServerErrorDetail", "false");
     }

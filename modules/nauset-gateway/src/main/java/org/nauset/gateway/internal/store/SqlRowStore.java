@@ -252,11 +252,10 @@ public final class SqlRowStore implements RowStore {
 
     private int insertRows(Table table, String name, String conflictClause, Collection<StoredRow> rows)
             throws SQLException {
-        return statements.updateBatch(
-                "INSERT INTO %s (key_digest, %s, content, checksum) VALUES (?, ?, ?, ?) %s"
-                        .formatted(name, table.sortColumn, conflictClause),
-                rows,
-                row -> List.of(row.key(), row.sortValue(), row.content(), row.checksum()));
+        return statements.insertRows(
+                "INSERT INTO " + name + " (key_digest, " + table.sortColumn + ", content, checksum)",
+                conflictClause,
+                rows);
     }
 
     private static String formatSelect(Table table) {

@@ -60,6 +60,11 @@ public final class SqliteDatabase implements Database {
     }
 
     @Override
+    public boolean supportsArrays() {
+        return false;
+    }
+
+    @Override
     public boolean isCorruption(SQLException exception) {
         return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code;
     }

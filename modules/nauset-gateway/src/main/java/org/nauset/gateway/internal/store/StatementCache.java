@@ -7,11 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.gateway.internal.store.RowStore.KeyRange;
 import org.nauset.protocol.encoding.Bytes;
@@ -38,6 +37,9 @@ public final class StatementCache {
     private static final int ROW_OVERHEAD_BYTES = 64;
 
     private static final KeyRange EMPTY_RANGE = new KeyRange(Bytes.parseHex("01"), Bytes.parseHex("00"));
+
+    private static final Comparator<StoredRow> KEY_ORDER =
+            Comparator.comparing(row -> row.key().toByteArray(), Arrays::compareUnsigned);
 
     private final Database database;
     private final Runnable progressHandler;
@@ -123,33 +125,37 @@ public final class StatementCache {
         progressHandler.run();
     }
 
-    /** Whether updateRows or updateBatch has run a statement in this transaction. */
+    /** Whether updateRows or insertRows has run a statement in this transaction. */
     boolean hasUpdates() {
         return hasUpdates;
     }
 
-    /** Runs sql once per value, in few round trips. Returns the number of changed rows, except for an INSERT. */
-    <T> int updateBatch(String sql, Collection<T> values, Function<T, List<?>> toParameters) throws SQLException {
-        int remainingCount = values.size();
-        int batchBytes = 0;
-        int changedCount = 0;
-        for (T value : values) {
-            List<?> parameters = toParameters.apply(value);
-            PreparedStatement statement = bindParameters(sql, parameters);
-            statement.addBatch();
-            hasUpdates = true;
-            batchBytes += ROW_OVERHEAD_BYTES;
-            for (Object parameter : parameters) {
-                batchBytes += parameter instanceof Bytes bytes ? bytes.getLength() : 0;
-            }
-            if (--remainingCount == 0 || batchBytes >= MAX_ROUND_TRIP_BYTES) {
-                database.sendHeartbeat();
-                changedCount += IntStream.of(statement.executeBatch()).sum();
-                progressHandler.run();
-                batchBytes = 0;
+    /**
+     * Inserts rows in few round trips, and returns their number.
+     *
+     * @param prefix the statement up to the values, which are those of a {@link StoredRow} in the order of its components
+     * @param suffix what follows the values
+     */
+    int insertRows(String prefix, String suffix, Collection<StoredRow> rows) throws SQLException {
+        List<StoredRow> page = new ArrayList<>();
+        int remainingCount = rows.size();
+        int pageBytes = 0;
+        // In key order, consecutive rows share index pages.
+        for (StoredRow row : rows.stream().sorted(KEY_ORDER).toList()) {
+            page.add(row);
+            pageBytes +=
+                    ROW_OVERHEAD_BYTES + row.key().getLength() + row.content().getLength();
+            if (--remainingCount == 0 || pageBytes >= MAX_ROUND_TRIP_BYTES) {
+                if (database.supportsArrays()) {
+                    insertAsArrays(prefix, suffix, page);
+                } else {
+                    insertAsBatch(prefix, suffix, page);
+                }
+                page.clear();
+                pageBytes = 0;
             }
         }
-        return changedCount;
+        return rows.size();
     }
 
     /** Appends "BETWEEN" to sql for each range. A union leaves the planner no choice but one index scan per range. */
@@ -165,6 +171,29 @@ public final class StatementCache {
                             .toArray()));
         }
         return results;
+    }
+
+    /** One statement with a parameter per column saves the server from preparing the execution of one per value. */
+    private void insertAsArrays(String prefix, String suffix, List<StoredRow> rows) throws SQLException {
+        updateRows(
+                prefix + " SELECT unnest(?::bytea[]), unnest(?::bigint[]), unnest(?::bytea[]), unnest(?::int[]) "
+                        + suffix,
+                rows.stream().map(row -> row.key().toByteArray()).toArray(byte[][]::new),
+                rows.stream().mapToLong(StoredRow::sortValue).toArray(),
+                rows.stream().map(row -> row.content().toByteArray()).toArray(byte[][]::new),
+                rows.stream().mapToInt(StoredRow::checksum).toArray());
+    }
+
+    private void insertAsBatch(String prefix, String suffix, List<StoredRow> rows) throws SQLException {
+        String sql = prefix + " VALUES (?, ?, ?, ?) " + suffix;
+        database.sendHeartbeat();
+        hasUpdates = true;
+        for (StoredRow row : rows) {
+            bindParameters(sql, List.of(row.key(), row.sortValue(), row.content(), row.checksum()))
+                    .addBatch();
+        }
+        bindParameters(sql, List.of()).executeBatch();
+        progressHandler.run();
     }
 
     private static String appendList(String sql, List<?> page) {

@@ -156,6 +156,11 @@ final class StoredBlocks implements BlockArchive {
     }
 
     @Override
+    public boolean awaitsObjectListing() {
+        return history.awaitsObjectListing();
+    }
+
+    @Override
     public long getFirstRetainedHeight() {
         return history.getRetained().firstHeight();
     }

@@ -216,6 +216,62 @@ class ObjectStorageTest extends StoreTestBase {
     }
 
     @Test
+    void emptyListingPrunesNothingAfterTheLossOfBothVolumes() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 300);
+        archiveDisk = createDisk("new-archive");
+        objectStore.fault = Fault.EMPTY;
+        replaceDataDisk(initializeObjects(1), 300);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 299));
+        fixture.runRounds(301, 305);
+        fixture.advanceTime(30_000);
+        assertNothingIsPruned();
+        assertThat(getObjectStatus().problem()).contains("lists no block file");
+        assertThat(fixture.getArchive().awaitsObjectListing()).isTrue();
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(30_000);
+
+        fixture.assertStored(1, 299);
+        assertThat(fixture.getArchive().awaitsObjectListing()).isFalse();
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @Test
+    void listsAgainBeforeItAbandonsHeights() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 300);
+        // Another writer, such as a standby, uploads these after the first listing.
+        Map<String, byte[]> lateObjects =
+                new TreeMap<>(objectStore.objects.headMap(objectStore.findKey(20, ".blocks")));
+        objectStore.objects.keySet().removeAll(lateObjects.keySet());
+        archiveDisk = createDisk("new-archive");
+        replaceDataDisk(initializeObjects(1), 300);
+        fixture.advanceTime(1000);
+        objectStore.objects.putAll(lateObjects);
+
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 199));
+        assertNothingIsPruned();
+        fixture.advanceTime(30_000);
+
+        fixture.assertStored(1, 299);
+    }
+
+    @Test
+    void newBucketConfirmsALossOnceItListsAnUpload() {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 300);
+        archiveDisk = createDisk("new-archive");
+        replaceDataDisk(initializeObjects(1), 300);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 300));
+        fixture.runRounds(301, 325);
+        fixture.advanceTime(30_000);
+
+        assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(301);
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @Test
     void neitherUploadsNorRestoresAnInvalidSignature() {
         forgedHeight = 25;
         openStore(initializeObjects(1));

@@ -55,6 +55,9 @@ public interface BlockArchive {
     /** Whether a miss may be due to a read error, or to an archive that is hung or unavailable. Does not block. */
     boolean hasUnreadableBlocks();
 
+    /** Whether no peer supplies some blocks, and no listing has shown yet whether the object store has them. Does not block. */
+    boolean awaitsObjectListing();
+
     /** 1 unless the oldest blocks are neither stored nor expected from backfill. Does not block. */
     long getFirstRetainedHeight();
 

@@ -131,6 +131,10 @@ public final class Archive {
                 : archiver.getPossibleHeights().intersect(requiredHeights);
     }
 
+    boolean awaitsObjectListing() {
+        return archiver != null && !archiver.findUnconfirmedHeights().isEmpty();
+    }
+
     HistoryStatus.@Nullable ObjectStatus getObjectStatus() {
         return archiver == null ? null : archiver.getStatus();
     }

@@ -133,6 +133,10 @@ public final class History {
                 || !tiers.getHeights().containsAll(tiers.getCoverage().heights());
     }
 
+    public boolean awaitsObjectListing() {
+        return archive != null && archive.awaitsObjectListing();
+    }
+
     public LongRanges getDataHeights() {
         return data.getTiers().getHeights();
     }

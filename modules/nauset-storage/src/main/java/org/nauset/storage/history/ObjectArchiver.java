@@ -61,6 +61,11 @@ final class ObjectArchiver {
     /** The files that have an object, as far as is known. Null until the store has been listed. */
     private volatile @Nullable LongRanges storedNumbers;
 
+    /** The heights that no peer supplied when the latest listing began, if that listing was evidence of what the store lacks. */
+    private volatile LongRanges checkedHeights = LongRanges.EMPTY;
+
+    private volatile boolean isListingEmpty;
+
     /** The released files that have failed a check, and have neither passed one nor been replaced since. Changes hold the monitor. */
     private volatile LongRanges damagedNumbers = LongRanges.EMPTY;
 
@@ -74,7 +79,7 @@ final class ObjectArchiver {
     private LongRanges deferredNumbers = LongRanges.EMPTY;
     private long deferralEndMillis;
     private long probeMillis = Long.MIN_VALUE;
-    private long listingMillis;
+    private long listedMillis;
     private long sampleMillis;
 
     ObjectArchiver(
@@ -100,10 +105,19 @@ final class ObjectArchiver {
         return store.isOpen();
     }
 
-    /** The heights that the store may supply: all, until it has been listed. */
+    /** The heights that the store may supply: all but those that a listing has shown it to lack. */
     LongRanges getPossibleHeights() {
-        LongRanges numbers = storedNumbers;
-        return numbers == null ? LongRanges.from(1) : expandNumbers(numbers);
+        // A listing writes these two fields in the opposite order.
+        LongRanges checked = checkedHeights;
+        return LongRanges.from(1).subtract(checked).unite(getStoredHeights());
+    }
+
+    /** The required heights that no peer supplies, and that the store has neither listed nor been shown to lack. */
+    LongRanges findUnconfirmedHeights() {
+        return context.unobtainableHeights
+                .intersect(LongRanges.from(context.settings.archiveFirstHeight()))
+                .subtract(checkedHeights)
+                .subtract(getStoredHeights());
     }
 
     LongRanges getReleasedHeights() {
@@ -123,6 +137,9 @@ final class ObjectArchiver {
         }
         if (problem == null && !damaged.isEmpty()) {
             problem = "the objects of fileNumbers=" + damaged + " are missing or damaged";
+        }
+        if (problem == null && isListingEmpty && !findUnconfirmedHeights().isEmpty()) {
+            problem = "the bucket lists no block file, and no peer supplies heights=" + findUnconfirmedHeights();
         }
         Source source = sourceSupplier.get();
         long lagFileCount = source == null
@@ -151,7 +168,8 @@ final class ObjectArchiver {
     @SuppressWarnings("ReferenceEquality")
     private boolean runStep() throws IOException {
         Source source = sourceSupplier.get();
-        if (source != null && (source.files() != listedFiles || context.nowMillis >= listingMillis)) {
+        long intervalMillis = findUnconfirmedHeights().isEmpty() ? LISTING_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
+        if (source != null && (source.files() != listedFiles || context.nowMillis - listedMillis >= intervalMillis)) {
             listFiles(source);
         }
         if (store.isOpen() || context.nowMillis >= probeMillis) {
@@ -161,8 +179,12 @@ final class ObjectArchiver {
         return source != null && runTransfers(source);
     }
 
-    /** Lists only those subdirectories of the store that are not wholly released. */
+    /**
+     * Lists only those subdirectories of the store that are not wholly released. A store that has temporarily lost its metadata lists
+     * nothing too, so a new bucket proves an absence only from its first upload on.
+     */
     private void listFiles(Source source) throws IOException {
+        LongRanges unobtainableHeights = context.unobtainableHeights;
         LongRanges allNumbers = LongRanges.from(0);
         synchronized (this) {
             // In this order, a file that is published meanwhile counts as local.
@@ -171,11 +193,13 @@ final class ObjectArchiver {
                     .subtract(new TreeListing(localFiles.getDisk(), FileKind.BLOCKS).findNumbers(allNumbers));
         }
         LongRanges released = releasedNumbers;
-        storedNumbers = new TreeListing(bucket, FileKind.BLOCKS)
-                .findNumbers(allNumbers.subtract(released))
-                .unite(released);
+        TreeListing listing = new TreeListing(bucket, FileKind.BLOCKS);
+        LongRanges listedNumbers = listing.findNumbers(allNumbers.subtract(released));
+        isListingEmpty = listing.findLastNumber() == LongRanges.NONE;
+        storedNumbers = listedNumbers.unite(released);
+        checkedHeights = isListingEmpty ? LongRanges.EMPTY : unobtainableHeights;
         listedFiles = source.files();
-        listingMillis = context.nowMillis + LISTING_INTERVAL_MILLIS;
+        listedMillis = context.nowMillis;
         sampleMillis = context.nowMillis + context.settings.scrubPauseMillis();
     }
 
@@ -303,6 +327,10 @@ final class ObjectArchiver {
         LongRanges numbers = files.getFileNumbers(heights);
         return numbers.subtract(
                 files.getFileNumbers(files.getFileHeights(numbers).subtract(heights)));
+    }
+
+    private LongRanges getStoredHeights() {
+        return expandNumbers(Objects.requireNonNullElse(storedNumbers, LongRanges.EMPTY));
     }
 
     private LongRanges expandNumbers(LongRanges numbers) {

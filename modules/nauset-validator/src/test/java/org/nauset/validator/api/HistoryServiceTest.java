@@ -136,6 +136,19 @@ final class HistoryServiceTest {
         }
     }
 
+    @Test
+    void namesAnObjectStoreThatHasNotConfirmedALoss() throws Exception {
+        fixture.applyBlock(1, getGateway(0));
+        fixture.appendBlock(1, getGateway(0));
+        fixture.ledger.awaitsObjectListing = true;
+
+        ApiError error = startCall(fixture.connectAs(READER)::readEntries, ReadEntriesRequest.getDefaultInstance())
+                .waitForError();
+
+        assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(error.getMessage()).contains("cannot tell whether position=0 is lost", "archive_url");
+    }
+
     private ResponseRecorder<FindTimeRequest, TimeBoundary> findTime(long timestampMillis) throws Exception {
         return startCall(
                 connectAs(READER)::findTime,

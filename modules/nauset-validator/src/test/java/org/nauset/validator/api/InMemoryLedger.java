@@ -62,6 +62,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     volatile List<Integer> memberIndexes = List.of(0, 1, 2, 3);
 
     volatile boolean hasUnreadableBlocks;
+    volatile boolean awaitsObjectListing;
     volatile LongRanges abandonedHeights = LongRanges.EMPTY;
     volatile long timestampMillis;
     volatile long height;
@@ -267,6 +268,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public boolean hasUnreadableBlocks() {
         return hasUnreadableBlocks;
+    }
+
+    @Override
+    public boolean awaitsObjectListing() {
+        return awaitsObjectListing;
     }
 
     @Override

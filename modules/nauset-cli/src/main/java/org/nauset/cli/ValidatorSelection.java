@@ -9,9 +9,13 @@ import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns {@code --validator} options into member indexes of the running cluster. */
 public final class ValidatorSelection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ValidatorSelection.class);
+
     /** More simultaneous TLS handshakes could exceed the call timeout on a small machine. */
     public static final int MAX_PARALLEL_CALLS = 32;
 
@@ -21,9 +25,12 @@ public final class ValidatorSelection {
     public static List<Integer> selectValidators(
             ClientContext context, Credentials credentials, List<Integer> requestedIndexes) {
         requestedIndexes.forEach(index -> UsageException.checkOptionRange("validator", index, 0, Integer.MAX_VALUE));
-        if (requestedIndexes.isEmpty()
-                || Collections.max(requestedIndexes) >= context.getCommittee().nextMemberIndex()) {
-            updateCommittee(context, credentials);
+        try (ClusterClient client = new ClusterClient(context, credentials)) {
+            if (requestedIndexes.isEmpty()) {
+                updateCommittee(client);
+            } else {
+                client.discoverValidator(Collections.max(requestedIndexes));
+            }
         }
         Committee committee = context.getCommittee();
         requestedIndexes.forEach(
@@ -33,11 +40,13 @@ public final class ValidatorSelection {
                 : requestedIndexes.stream().distinct().toList();
     }
 
-    private static void updateCommittee(ClientContext context, Credentials credentials) {
-        try (ClusterClient client = new ClusterClient(context, credentials)) {
+    private static void updateCommittee(ClusterClient client) {
+        try {
             client.fetchEpochs();
-        } catch (ClientException _) {
-            // No validator answers. The command reports that for each member of the known committee.
+        } catch (ClientException error) {
+            // An outage is when the command is needed. It reports each member of the known committee that does not
+            // answer.
+            LOGGER.warn("The list of validators may be outdated: {}", error.getMessage());
         }
     }
 }

@@ -95,12 +95,33 @@ public final class ClusterClient implements AutoCloseable {
                 .thenApply(reply -> decodeIdentity(connection.getValidatorIndex(), reply, clientId)));
     }
 
-    /** The verified epochs, up to the newest one that a quorum knows of. If fewer validators answer, they may conceal later ones. */
+    /**
+     * The verified epochs, up to the newest one that a quorum knows of.
+     *
+     * @throws ClientException UNAVAILABLE without a quorum, and so always through an observer. {@link ClientContext#getEpochChain} then
+     *     has what the others have supplied, which may lack later epochs
+     */
     public EpochChain fetchEpochs() {
-        // The reply is delayed until the proofs of the validator's epoch are verified.
         CallbackGuard.checkMayBlock("A ClusterClient query");
-        caller.callQuorum(connection -> connection.requestStatus(CALL_TIMEOUT), "no validator answered the query");
+        caller.confirmEpoch(CALL_TIMEOUT);
         return context.getEpochChain();
+    }
+
+    /**
+     * Fetches later epochs unless a verified one has assigned validatorIndex. If none has it afterwards, no such validator exists.
+     *
+     * @throws ClientException if that cannot be known, as for {@link #fetchEpochs}
+     */
+    public void discoverValidator(int validatorIndex) {
+        if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
+            try {
+                fetchEpochs();
+            } catch (ClientException error) {
+                if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
+                    throw error;
+                }
+            }
+        }
     }
 
     /** For a member: gives the validator the approvals in a start or cancel record. */
@@ -160,8 +181,8 @@ public final class ClusterClient implements AutoCloseable {
 
     private <T> T callValidator(int validatorIndex, Function<ValidatorConnection, CompletableFuture<T>> query) {
         CallbackGuard.checkMayBlock("A ClusterClient query");
-        if (validatorIndex >= context.getCommittee().nextMemberIndex()) {
-            fetchEpochs();
+        if (!context.getDirectory().usesObserver()) {
+            discoverValidator(validatorIndex);
         }
         return caller.callValidator(validatorIndex, query);
     }

@@ -5,9 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,7 +20,6 @@ import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -209,22 +206,13 @@ public final class ClusterWatcher implements AutoCloseable {
                 .join();
     }
 
-    /** One validator may be cut off from a change, or deny it. A quorum includes an honest one that took part. */
     private boolean askQuorum() {
-        Set<Integer> answeringIndexes = ConcurrentHashMap.newKeySet();
         try {
-            caller.callQuorum(
-                    connection -> connection
-                            .requestStatus(CONFIRMATION_TIMEOUT)
-                            .thenRun(() -> answeringIndexes.add(connection.getValidatorIndex())),
-                    "no validator answered");
+            caller.confirmEpoch(CONFIRMATION_TIMEOUT);
+            return true;
         } catch (ClientException | RejectedExecutionException error) {
             LOGGER.debug("Confirming the epoch failed: {}", error.getMessage());
+            return false;
         }
-        Committee committee = context.getCommittee();
-        return committee.listMemberIndexes().stream()
-                        .filter(answeringIndexes::contains)
-                        .count()
-                >= committee.getQuorumSize();
     }
 }

@@ -108,6 +108,27 @@ final class EpochFollowingTest {
     }
 
     @Test
+    void newestEpochIsUnknownWithoutAQuorum() {
+        cluster.getValidators().subList(4, 7).forEach(FakeValidator::crash);
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getReaderCredentials())) {
+            assertThatThrownBy(client::fetchEpochs).hasMessageContaining("the newest epoch is unknown");
+            assertThatThrownBy(() -> client.getStatus(7)).hasMessageContaining("the newest epoch is unknown");
+            assertThat(client.getStatus(3).getEpoch()).isZero();
+        }
+    }
+
+    @Test
+    void validatorThatCannotProveItsEpochDoesNotConfirmAnEarlierOne() {
+        EpochProof invalidProof = cluster.createEpochProof(first, 4);
+        cluster.getValidators().subList(4, 7).forEach(validator -> validator.setEpochProofs(invalidProof));
+
+        try (ClusterClient client = new ClusterClient(cluster.getContext(), cluster.getReaderCredentials())) {
+            assertThatThrownBy(client::fetchEpochs).hasMessageContaining("the newest epoch is unknown");
+        }
+    }
+
+    @Test
     void readerLeavesARemovedValidator() {
         Gateway gateway = cluster.openGateway(2);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {

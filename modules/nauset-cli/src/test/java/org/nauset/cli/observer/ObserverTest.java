@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.admin.validator.OfflineStore;
+import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
@@ -138,6 +139,10 @@ class ObserverTest {
             assertUnavailable(history::listClients, "the end of the order is unknown");
             assertUnavailable(() -> history.fetchReceipt(PAYMENT_COUNT), "observer");
             assertUnavailable(() -> history.findPosition(Instant.now().plusSeconds(3600)), "observer");
+            assertUnavailable(client::fetchEpochs, "the newest epoch is unknown");
+            assertUnavailable(
+                    () -> ValidatorSelection.selectValidators(context, credentials, List.of(4)),
+                    "this reader uses only an observer");
             assertUnavailable(() -> client.findClient(Digest.ZERO), "observer");
             assertThatThrownBy(() -> client.getStatus(0))
                     .isInstanceOf(ConfigException.class)

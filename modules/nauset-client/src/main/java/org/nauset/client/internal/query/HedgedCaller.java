@@ -6,14 +6,15 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.ValidatorStatus;
 
 /** Blocking calls to one validator, to any, or to a quorum, which a close ends. Thread-safe. */
 public final class HedgedCaller implements AutoCloseable {
@@ -62,31 +63,30 @@ public final class HedgedCaller implements AutoCloseable {
     }
 
     /**
-     * Asks every validator, and returns once a quorum of the newest epoch has answered, or all calls have ended.
+     * Returns once the context has verified the newest epoch that a quorum knows of. A quorum includes an honest validator that took
+     * part in the latest change; fewer validators, or an observer, may be cut off from it or conceal it.
      *
-     * @param query must end by itself
-     * @throws ClientException if no validator answers
+     * @throws ClientException if no quorum answers
      */
-    public void callQuorum(Function<ValidatorConnection, CompletableFuture<?>> query, String failureMessage) {
-        AtomicBoolean hasAnswer = new AtomicBoolean();
-        try {
-            runCall(ChronoUnit.FOREVER.getDuration(), runner -> {
-                Committee committee = runner.getCommittee();
-                Set<Integer> answeringIndexes = new HashSet<>();
-                return runner.<Boolean, Set<Integer>>runQuery(
-                        connection -> query.apply(connection).thenApply(reply -> hasAnswer.getAndSet(true)),
-                        CompletionRule.combineQuorum(committee, (validatorIndex, reply) -> {
-                            answeringIndexes.add(validatorIndex);
-                            return answeringIndexes.size() < committee.getQuorumSize() ? null : answeringIndexes;
-                        }),
-                        QuerySchedule.createBroadcast(QuerySchedule.NEVER, 1),
-                        () -> failureMessage);
-            });
-        } catch (ClientException error) {
-            if (!hasAnswer.get()) {
-                throw error;
-            }
-        }
+    public void confirmEpoch(Duration requestTimeout) {
+        runCall(ChronoUnit.FOREVER.getDuration(), runner -> {
+            Committee committee = runner.getCommittee();
+            Set<Integer> answeringIndexes = new HashSet<>();
+            return runner.<ValidatorStatus, Set<Integer>>runQuery(
+                    // The reply is delayed until the fetch of the validator's epoch has succeeded or failed.
+                    connection -> connection.requestStatus(requestTimeout),
+                    CompletionRule.combineQuorum(committee, (validatorIndex, status) -> {
+                        if (status.getEpoch() > context.getCommittee().epoch()) {
+                            throw new MalformedException("it has supplied no proof of epoch=" + status.getEpoch());
+                        }
+                        answeringIndexes.add(validatorIndex);
+                        return answeringIndexes.size() < committee.getQuorumSize() ? null : answeringIndexes;
+                    }),
+                    QuerySchedule.createBroadcast(QuerySchedule.NEVER, 1),
+                    () ->
+                            "the newest epoch is unknown, because fewer than quorumSize=%s validators have confirmed epoch=%s"
+                                    .formatted(committee.getQuorumSize(), committee.epoch()));
+        });
     }
 
     /** Ends the calls in progress, and refuses further ones. */

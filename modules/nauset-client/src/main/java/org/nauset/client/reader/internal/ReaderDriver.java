@@ -100,12 +100,12 @@ public final class ReaderDriver implements AutoCloseable {
             throw new IllegalArgumentException(
                     protocol.getPositionName() + "=" + fromPosition + "; expected 0 to " + ByteReader.MAX_COUNTER);
         }
-        if (pinnedIndex != null && pinnedIndex >= context.getCommittee().nextMemberIndex()) {
+        usesObserver = context.getDirectory().usesObserver();
+        if (pinnedIndex != null && !usesObserver) {
             try (ClusterClient client = new ClusterClient(context, credentials)) {
-                client.fetchEpochs();
+                client.discoverValidator(pinnedIndex);
             }
         }
-        usesObserver = context.getDirectory().usesObserver();
         if (usesObserver && pinnedIndex == null) {
             pinnedIndex = Member.OBSERVER_INDEX;
         }

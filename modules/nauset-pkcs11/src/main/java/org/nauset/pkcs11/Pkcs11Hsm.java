@@ -113,30 +113,41 @@ public final class Pkcs11Hsm implements Hsm {
         return SessionPool.getPool(uri.token()).runOperation(operation);
     }
 
-    private static byte[] unwrapSecret(Session session, KeyUri.Token token, byte[] associatedData, byte[] wrapped) {
+    private byte[] unwrapSecret(Session session, KeyUri.Token token, byte[] associatedData, byte[] wrapped) {
         KeyUri uri = new KeyUri(token, null, Bytes.wrap(Arrays.copyOf(wrapped, KEY_ID_BYTES)));
         long[] keys = session.findObjects(Template.selectWrappingKey(uri));
         if (keys.length == 0) {
             throw new ConfigException("the token lacks the wrapping key " + uri.formatName());
         }
         int ciphertextOffset = KEY_ID_BYTES + NONCE_BYTES;
-        try {
-            return session.decryptBytes(
-                    keys[0],
-                    Arrays.copyOfRange(wrapped, KEY_ID_BYTES, ciphertextOffset),
-                    associatedData,
-                    Arrays.copyOfRange(wrapped, ciphertextOffset, wrapped.length));
-        } catch (Pkcs11Exception exception) {
-            // SoftHSM reports a wrong tag as a general error.
-            if (exception.getCode() == Pkcs11Exception.ENCRYPTED_DATA_INVALID
-                    || exception.getCode() == Pkcs11Exception.GENERAL_ERROR) {
-                throw new ConfigException(
-                        "the wrapped secret is damaged, or belongs to another file or validator: "
-                                + exception.getMessage(),
-                        exception);
+        for (boolean isRepetition = false; ; isRepetition = true) {
+            try {
+                return session.decryptBytes(
+                        keys[0],
+                        Arrays.copyOfRange(wrapped, KEY_ID_BYTES, ciphertextOffset),
+                        associatedData,
+                        Arrays.copyOfRange(wrapped, ciphertextOffset, wrapped.length));
+            } catch (Pkcs11Exception exception) {
+                if (exception.getCode() != Pkcs11Exception.ENCRYPTED_DATA_INVALID
+                        && exception.getCode() != Pkcs11Exception.GENERAL_ERROR) {
+                    throw exception;
+                }
+                // SoftHSM reports a wrong tag as a general error, which is also the code of a failing HSM.
+                checkWrappingKey(session, keys[0]);
+                if (isRepetition) {
+                    throw new ConfigException(
+                            "the wrapped secret is damaged, or belongs to another file or validator: "
+                                    + exception.getMessage(),
+                            exception);
+                }
             }
-            throw exception;
         }
+    }
+
+    /** Fails unless the HSM decrypts a ciphertext that it has just made. */
+    private void checkWrappingKey(Session session, long key) {
+        byte[] nonce = drawBytes(NONCE_BYTES);
+        session.decryptBytes(key, nonce, nonce, session.encryptBytes(key, nonce, nonce, nonce));
     }
 
     private static Optional<SigningKey> findSigningKey(Session session, KeyUri uri) {

@@ -52,6 +52,11 @@ final class Pkcs11Library {
         Function(int index) {
             this.index = index;
         }
+
+        /** The version precedes the functions. */
+        long getOffset() {
+            return (1L + index) * Long.BYTES;
+        }
     }
 
     /** The version, and the functions of PKCS#11 2.40. */
@@ -118,7 +123,7 @@ final class Pkcs11Library {
 
     /** @param arguments each a Long or a MemorySegment */
     void callFunction(Function function, Object... arguments) {
-        callAddress(function, functionList.getAtIndex(ADDRESS, 1L + function.index), arguments);
+        callAddress(function, functionList.get(ADDRESS, function.getOffset()), arguments);
     }
 
     /** Like {@link #callFunction}, but returns the error code, or 0. */

@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.nauset.pkcs11.Pkcs11Library.Function;
 import org.nauset.protocol.key.KeyUri;
 
@@ -22,7 +23,7 @@ final class Session {
     private static final long CKM_AES_GCM = 0x1087;
     private static final int SIGNATURE_BYTES = 64;
     private static final int MAX_ATTRIBUTE_BYTES = 256;
-    private static final int MAX_OBJECT_COUNT = 16;
+    private static final int PAGE_OBJECT_COUNT = 16;
 
     private final Pkcs11Library library;
     private final long handle;
@@ -55,13 +56,19 @@ final class Session {
 
     long[] findObjects(Template template) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment objects = arena.allocate(JAVA_LONG, MAX_OBJECT_COUNT);
+            MemorySegment objects = arena.allocate(JAVA_LONG, PAGE_OBJECT_COUNT);
             MemorySegment count = arena.allocate(JAVA_LONG);
             library.callFunction(
                     Function.C_FindObjectsInit, handle, template.allocateArray(arena), template.getCount());
-            library.callFunction(Function.C_FindObjects, handle, objects, (long) MAX_OBJECT_COUNT, count);
+            LongStream.Builder handles = LongStream.builder();
+            // Only an empty page marks the end.
+            do {
+                library.callFunction(Function.C_FindObjects, handle, objects, (long) PAGE_OBJECT_COUNT, count);
+                LongStream.range(0, count.get(JAVA_LONG, 0))
+                        .forEach(index -> handles.add(objects.getAtIndex(JAVA_LONG, index)));
+            } while (count.get(JAVA_LONG, 0) > 0);
             library.callFunction(Function.C_FindObjectsFinal, handle);
-            return objects.asSlice(0, count.get(JAVA_LONG, 0) * Long.BYTES).toArray(JAVA_LONG);
+            return handles.build().toArray();
         }
     }
 

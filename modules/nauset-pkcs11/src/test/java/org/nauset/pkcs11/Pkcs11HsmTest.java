@@ -15,6 +15,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,41 @@ class Pkcs11HsmTest {
         assertThatThrownBy(() -> wrapper.unwrapSecret(file, "shares", wrapped))
                 .hasMessageContaining("lacks the wrapping key");
         assertThat(wrapper.unwrapSecret(file, "shares", otherWrapped)).isEqualTo(secret);
+    }
+
+    @Test
+    void generalErrorOfTheHsmIsNoDamageOfTheSecret() throws Throwable {
+        byte[] wrapped = hsm.wrapSecret(uri, MESSAGE, SEED);
+        AtomicInteger failureCount = new AtomicInteger(1);
+        UnaryOperator<long[]> fault = arguments -> {
+            if (failureCount.getAndDecrement() > 0) {
+                throw new Pkcs11Exception("C_DecryptInit", Pkcs11Exception.GENERAL_ERROR);
+            }
+            return arguments;
+        };
+
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_DecryptInit, fault)) {
+            assertThat(hsm.unwrapSecret(uri.token(), MESSAGE, wrapped)).isEqualTo(SEED);
+
+            failureCount.set(Integer.MAX_VALUE);
+            assertThatThrownBy(() -> hsm.unwrapSecret(uri.token(), MESSAGE, wrapped))
+                    .isInstanceOf(KeyUnavailableException.class);
+        }
+    }
+
+    @Test
+    void destroysEveryWrappingKeyOfATokenThatFindsOneObjectPerCall() throws Throwable {
+        SessionPool pool = SessionPool.getPool(uri.token());
+        Template template = Template.selectWrappingKey(uri).setNumber(Attribute.VALUE_LEN, 32);
+        pool.runOperation(session -> List.of(session.generateAesKey(template), session.generateAesKey(template)));
+
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_FindObjects, arguments ->
+                new long[] {arguments[0], arguments[1], 1, arguments[3]})) {
+            hsm.destroyWrappingKey(uri);
+        }
+
+        long[] remainingKeys = pool.runOperation(session -> session.findObjects(Template.selectWrappingKey(uri)));
+        assertThat(remainingKeys).isEmpty();
     }
 
     private void writePin(String text) throws IOException {

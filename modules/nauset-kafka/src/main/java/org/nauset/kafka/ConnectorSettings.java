@@ -3,6 +3,7 @@ package org.nauset.kafka;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
@@ -33,6 +34,7 @@ record ConnectorSettings(
     private static final String WATERMARK_INTERVAL = "nauset.watermark.interval.ms";
     private static final String TOPIC = "topic";
     private static final String EXACTLY_ONCE_SUPPORT = "exactly.once.support";
+    private static final String ERRORS_TOLERANCE = "errors.tolerance";
 
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(CONFIG, ConfigDef.Type.STRING, Importance.HIGH, "The TOML file of a reader, on every worker.")
@@ -90,6 +92,10 @@ record ConnectorSettings(
         if (!properties.containsKey(EXACTLY_ONCE_SUPPORT)) {
             throw new ConfigException(EXACTLY_ONCE_SUPPORT
                     + " is missing; expected required, or requested if the topic's consumers discard duplicates");
+        }
+        if (Objects.toString(properties.get(ERRORS_TOLERANCE), "").strip().equalsIgnoreCase("all")) {
+            throw new ConfigException(ERRORS_TOLERANCE
+                    + "=all would skip the entries that a converter or the producer fails on; expected none");
         }
         StreamKind kind = StreamKind.valueOf(config.getString(STREAM).toUpperCase(Locale.ROOT));
         String keyring = config.getString(KEYRING);

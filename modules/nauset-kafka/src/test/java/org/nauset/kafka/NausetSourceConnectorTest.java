@@ -37,6 +37,7 @@ class NausetSourceConnectorTest {
         "nauset.keyring, , nauset.keyring",
         "nauset.allow.plaintext, , writes the plaintext",
         "exactly.once.support, , exactly.once.support is missing",
+        "errors.tolerance, ALL, would skip",
         "nauset.from, -1, nauset.from",
         "nauset.form, 5, nauset.form is unknown"
     })

@@ -10,3 +10,10 @@
 | One replica, and `OnDelete` updates | A second replica would fork, and a restart must wait for `/maintenancez` |
 
 The check needs root, `mmdebstrap`, `umoci`, `bubblewrap`, `helm`, `kubectl`, `kube-apiserver` and `etcd`, and is run by hand.
+
+## In CI
+
+This replaces the last sentence: `.ci/run` installs those tools, and runs the check on the archive that `scripts/test-release` has built. Three possible races
+were removed first, all found by reading: the API server started before `etcd`, it was used before `/readyz`, and the namespace's policy reaches admission
+through a cache. `etcd` no longer syncs. On two cores that a build and other clusters shared, three runs of three passed, in 175 to 213 s.
+Like the other installations, it needs Debian's mirror.

@@ -82,10 +82,12 @@ class ImageDeployment(Deployment):
     def start_api_server(self) -> None:
         client_port, peer_port, api_port = (self.allocate_port() for _ in range(3))
         client_url, peer_url = f"http://127.0.0.1:{client_port}", f"http://127.0.0.1:{peer_port}"
-        command: list[object] = ["etcd", f"--data-dir={self.directory}/etcd", f"--initial-cluster=default={peer_url}"]
+        # An fsync on a busy disk can exceed the timeout of etcd's requests.
+        command: list[object] = ["etcd", "--unsafe-no-fsync", f"--data-dir={self.directory}/etcd", f"--initial-cluster=default={peer_url}"]
         command += [f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"]
         command += [f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
-        self.start_server(client_port, command, signal.SIGKILL)
+        etcd = self.start_server(client_port, command, signal.SIGKILL)
+        wait_until("etcd is ready", lambda: send_request(etcd, "GET", "/health")[0] == 200)
 
         key, certificate, tokens = (self.directory / name for name in ("server.key", "server.crt", "tokens.csv"))
         command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
@@ -110,8 +112,9 @@ class ImageDeployment(Deployment):
         self.kubeconfig_file.write_text(json.dumps(kubeconfig))
         os.environ.update(KUBECONFIG=str(self.kubeconfig_file), KUBECACHEDIR=str(self.directory / "kubectl"))
         os.environ.update({f"HELM_{name}_HOME": str(self.directory / "helm") for name in ("CACHE", "CONFIG", "DATA")})
-        label_command = ["kubectl", "label", "--overwrite", "namespace", "default", "pod-security.kubernetes.io/warn=restricted"]
-        wait_until("the API server is ready", lambda: subprocess.run(label_command, capture_output=True).returncode == 0)
+        # It answers before it can allocate a Service's address, and creates the namespace in the background.
+        label_arguments = ["label", "--overwrite", "namespace", "default", "pod-security.kubernetes.io/warn=restricted"]
+        wait_until("the API server is ready", lambda: try_kubectl("get", "--raw=/readyz") and try_kubectl(*label_arguments))
 
     def install_member(self, index: int, **further_values: object) -> None:
         name = f"member-{index}"
@@ -123,9 +126,10 @@ class ImageDeployment(Deployment):
         for is_maintenance in ("true", "false"):
             options = ["--values", "-", "--set", f"maintenance={is_maintenance}"]
             manifests = run_command("helm", "template", name, self.chart_directory, *options, input_text=values_text)
-            check_condition(is_accepted(manifests), f"the API server accepts the manifests with maintenance={is_maintenance}")
-        escalating_manifests = manifests.replace("allowPrivilegeEscalation: false", "allowPrivilegeEscalation: true")
-        check_condition(index > 0 or not is_accepted(escalating_manifests), "the API server rejects privilege escalation")
+            if index == 0:
+                wait_until_escalation_is_rejected(manifests)
+            errors = find_manifest_errors(manifests)
+            check_condition(errors is None, f"the API server accepts the manifests with maintenance={is_maintenance}: {errors}")
         run_command("helm", "install", name, self.chart_directory, "--values", "-", input_text=values_text)
 
     def start_pod(self, index: int) -> Server:
@@ -169,9 +173,23 @@ class ImageDeployment(Deployment):
         return self.start_server(port, self.format_container_command(arguments, mounts), signal.SIGKILL)
 
 
-def is_accepted(manifests: str) -> bool:
+def try_kubectl(*arguments: str) -> bool:
+    return subprocess.run(["kubectl", *arguments], capture_output=True).returncode == 0
+
+
+def find_manifest_errors(manifests: str) -> str | None:
     command = ["kubectl", "apply", "--dry-run=server", "--validate=strict", "--warnings-as-errors", "--filename=-"]
-    return subprocess.run(command, input=manifests, text=True, stdout=subprocess.DEVNULL).returncode == 0
+    result = subprocess.run(command, input=manifests, text=True, capture_output=True)
+    return result.stderr if result.returncode != 0 else None
+
+
+def wait_until_escalation_is_rejected(manifests: str) -> None:
+    """Admission reads the namespace's label from a cache, so the policy takes effect after a delay."""
+    escalating_manifests = manifests.replace("allowPrivilegeEscalation: false", "allowPrivilegeEscalation: true")
+    wait_until(
+        "the API server rejects privilege escalation",
+        lambda: "allowPrivilegeEscalation" in (find_manifest_errors(escalating_manifests) or ""),
+    )
 
 
 def read_resource(kind: str, name: str) -> dict:

@@ -171,6 +171,7 @@ These record results, and decide nothing that a later entry could replace. The r
 | [release-defects](release-defects.md) | Whether the tests find the defects of release 0.1.0 |
 | [design-review](design-review.md) | A review for duplicated logic and outdated documents |
 | [library-assumptions](library-assumptions.md) | The code's assumptions, compared with the libraries' sources |
+| [library-assumptions-0.4.0](library-assumptions-0.4.0.md) | The same for databases, PKCS#11, HPKE, S3 and Kafka Connect |
 | [history-check](history-check.md) | A check of the archive, repair and backfill |
 | [user-trials](user-trials.md) | Trials of the HTTP gateway and of reconfiguration |
 | [durable-gateway-review](durable-gateway-review.md) | A review of the durable gateway's sessions |

@@ -8,3 +8,6 @@ A validator writes 1.5 TB a day, which banks keep in object storage. No reply of
 - Indexes stay local. A long outage of the store fills the archive's volume and then the data disk, and that validator then stops signing.
 
 [A separate entry](component-measurements.md#reading-from-object-storage) has the read rates. Not tried: HTTPS, AWS, Object Lock, and uploads under load.
+
+HTTPS was [tried later](library-assumptions-0.4.0.md). An outage raises the critical alert `NausetObjectStoreFailing` after five minutes, or 5 GB at 1.5 TB a day. That needs a problem that is
+reported without a break, which `ObjectStorageTest` checks for each fault. A store that is only slow raises `NausetObjectStoreLagging`.

@@ -83,7 +83,8 @@ class ImageDeployment(Deployment):
         client_port, peer_port, api_port = (self.allocate_port() for _ in range(3))
         client_url, peer_url = f"http://127.0.0.1:{client_port}", f"http://127.0.0.1:{peer_port}"
         # An fsync on a busy disk can exceed the timeout of etcd's requests.
-        command: list[object] = ["etcd", "--unsafe-no-fsync", f"--data-dir={self.directory}/etcd", f"--initial-cluster=default={peer_url}"]
+        command: list[object] = ["etcd", "--unsafe-no-fsync", f"--data-dir={self.directory}/etcd"]
+        command += [f"--initial-cluster=default={peer_url}"]
         command += [f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}"]
         command += [f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
         etcd = self.start_server(client_port, command, signal.SIGKILL)

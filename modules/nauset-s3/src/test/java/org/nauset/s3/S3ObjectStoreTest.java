@@ -112,6 +112,19 @@ class S3ObjectStoreTest {
         assertThatThrownBy(() -> store.readRange("key", 0, 5)).isExactlyInstanceOf(IOException.class);
     }
 
+    /** A short result would mean that the object ends there, and so is damaged. */
+    @Test
+    void connectionThatEndsInsideAResponseIsNoShortObject() throws IOException {
+        S3ObjectStore store = createStore(exchange -> {
+            exchange.sendResponseHeaders(206, 5);
+            exchange.getResponseBody().write(1);
+            exchange.getResponseBody().flush();
+            throw new IOException("the server closes the connection after this exception");
+        });
+
+        assertThatThrownBy(() -> store.readRange("key", 0, 5)).isExactlyInstanceOf(IOException.class);
+    }
+
     @Test
     void listsEveryPage() throws IOException {
         S3ObjectStore store = createStore(exchange -> sendResponse(

@@ -98,6 +98,20 @@ class ObjectStorageTest extends StoreTestBase {
         fixture.assertStored(1, 305);
     }
 
+    /** The alert NausetObjectStoreFailing restarts its timer after any break. The loop spans three retries. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void reportsAFaultyStoreWithoutABreak(Fault fault) {
+        objectStore.fault = fault;
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 205);
+
+        for (int stepCount = 0; stepCount < 60; stepCount++) {
+            fixture.advanceTime(500);
+            assertThat(getObjectStatus().problem()).isNotNull();
+        }
+    }
+
     @Test
     void hungStoreDelaysNeitherArchivingNorRetention() {
         heldTransfers = new ArrayList<>();

@@ -10,7 +10,7 @@
 | Caller | Without a quorum |
 |---|---|
 | A call, reader or command for an unknown validator index | That error, unless the validators that did answer have proved the index |
-| `status` and `audit` for all validators | They warn that the list may be outdated, and go on, because they are needed in an outage |
+| `status` and `audit` for all validators | Unchanged: they are needed in an outage, so they ask the known committee, and fail for the members that do not answer |
 | `export --member`, recipient names | Unchanged: they already required a quorum |
 
 **Tests.** `EpochFollowingTest.newestEpochIsUnknownWithoutAQuorum` and `validatorThatCannotProveItsEpochDoesNotConfirmAnEarlierOne` failed without the fix.

@@ -9,13 +9,9 @@ import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Committee;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Turns {@code --validator} options into member indexes of the running cluster. */
 public final class ValidatorSelection {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ValidatorSelection.class);
-
     /** More simultaneous TLS handshakes could exceed the call timeout on a small machine. */
     public static final int MAX_PARALLEL_CALLS = 32;
 
@@ -43,10 +39,8 @@ public final class ValidatorSelection {
     private static void updateCommittee(ClusterClient client) {
         try {
             client.fetchEpochs();
-        } catch (ClientException error) {
-            // An outage is when the command is needed. It reports each member of the known committee that does not
-            // answer.
-            LOGGER.warn("The list of validators may be outdated: {}", error.getMessage());
+        } catch (ClientException _) {
+            // The command asks the known committee, and fails for each member that does not answer.
         }
     }
 }

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
@@ -53,6 +54,8 @@ class Consortium:
         # With f + 1 archives of honest validators, no entry may ever be reported as pruned.
         self.archivers = sorted(self.generator.sample([index for index in indexes if index not in self.liars], fault_count + 1))
         self.committee = list(indexes)
+        # At the default, seven validators and their readers saturate four cores.
+        self.pacing_settings: dict[str, object] = {"round_interval_millis": 120} if self.initial_count > 4 else {}
         self.next_port = base_port + 3 * (self.initial_count + 1)
         self.token = secrets.token_hex(16)
         self.proxy = LinkProxy(cleanups)
@@ -60,6 +63,8 @@ class Consortium:
         self.services: dict[str, Service] = {}
         self.can_seal = threading.Event()
         self.is_aborted = threading.Event()
+        # Held during a resharing or a promotion, so that both sites of member 0 have the same shares.
+        self.share_lock = threading.Lock()
         cleanups.callback(self.stop_services)
 
     def list_validators(self) -> list[Service]:
@@ -90,8 +95,15 @@ class Consortium:
             raise RuntimeError(f"nauset {command}: exit_code={result.returncode}: {result.stderr[-1000:]}")
         return result.stdout
 
-    def repeat_command(self, command: str) -> None:
-        self.wait_until(f"nauset {command} succeeds", lambda: self.try_command(command).returncode == 0)
+    def repeat_command(self, command: str) -> str:
+        results = []
+
+        def has_succeeded() -> bool:
+            results.append(self.try_command(command))
+            return results[-1].returncode == 0
+
+        self.wait_until(f"nauset {command} succeeds", has_succeeded)
+        return results[-1].stdout
 
     def wait_until(self, description: str, condition: Callable[[], object], timeout_seconds: float = TIMEOUT_SECONDS) -> None:
         deadline = time.monotonic() + timeout_seconds
@@ -143,7 +155,7 @@ class Consortium:
 
     def add_validator(self, index: int, release: str, uses_lab: bool) -> Service:
         name, config_file = f"validator-{index}", f"validators/{index}/validator.toml"
-        append_settings(config_file, self.route_to_validators(name, "peer_addresses"))
+        append_settings(config_file, self.route_to_validators(name, "peer_addresses") | self.pacing_settings)
         service = self.add_service(name, self.base_port + 3 * index + 2, f"validator run --config {config_file}", release)
         if uses_lab:
             create_command = service.create_command
@@ -199,11 +211,17 @@ class Consortium:
         return f"{name}/reader.toml"
 
     def start_readers(self) -> None:
-        """Member 0 reads only from its observer."""
+        """Member 0 reads only from its observer, which is also its standby."""
         client_port, metrics_port = self.allocate_port(), self.allocate_port()
         Path("observer/observer.toml").write_text(Path(self.enrol_reader("observer", 0)).read_text())
         addresses = {"client_listen_address": f"127.0.0.1:{client_port}", "metrics_listen_address": f"127.0.0.1:{metrics_port}"}
         append_settings("observer/observer.toml", self.route_to_validators("observer", "validator_addresses") | addresses)
+        append_settings("observer/observer.toml", {"validator_config_file": "validator.toml"})
+        standby_settings = {"genesis_file": "../genesis.json", "validator_index": 0} | self.pacing_settings | addresses
+        append_settings(
+            "observer/validator.toml", standby_settings | {"peer_listen_address": f"127.0.0.1:{self.allocate_port()}"}
+        )
+        shutil.copytree("validators/0/keys", "observer/keys")
         self.add_service("observer", metrics_port, "observer run --config observer/observer.toml").start_process()
         for member in PARTIES:
             name, port = f"reader-{member}", self.allocate_port()
@@ -214,7 +232,7 @@ class Consortium:
                 append_settings(config_file, {"observer_address": address, "observer_public_key": public_key})
             else:
                 append_settings(config_file, self.route_to_validators(name, "validator_addresses"))
-            self.run_command(f"member create-key --keyring {name}/keyring")
+            Path(name, "keyring").mkdir(mode=0o700)
             options = f"--config {config_file} --keyring {name}/keyring --state-dir {self.write_token(name)}"
             self.add_service(name, port, f"reader serve {options} --listen 127.0.0.1:{port}").start_process()
 

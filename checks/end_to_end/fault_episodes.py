@@ -13,7 +13,7 @@ from pathlib import Path
 from subprocess import check_call
 
 from consortium import CURRENT, JOURNAL_MEMBERS, Consortium, count_tolerated_faults
-from link_proxy import Mode
+from link_proxy import Direction, Mode
 from payment_load import Payer, PaymentLoad
 from service_process import Service
 
@@ -22,12 +22,18 @@ Fault = tuple[str, list[str], AbstractContextManager[None]]
 
 SQLITE_JOURNAL = Path("state/gateway-sqlite/journal.sqlite")
 BURST_THREAD_COUNT = 8
+DURATIONS_SECONDS = 5 * [0.2, 1, 3, 7, 13] + [35]
 
 
 def replace_directory(directory: str, source: str | None) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     if source:
         check_call(["cp", "-a", source, directory])
+
+
+def list_directions(sources: list[str], destinations: list[str], is_symmetric: bool) -> list[Direction]:
+    directions = [(source, destination) for source in sources for destination in destinations]
+    return directions + [direction[::-1] for direction in directions if is_symmetric]
 
 
 def flip_bit(generator: random.Random, files: list[Path]) -> None:
@@ -65,6 +71,7 @@ class FaultInjector:
             self.draw_journal_loss: 4,
             self.draw_observer_data_loss: 1,
             self.draw_overload: 2,
+            self.draw_promotion: 2,
         }
         faults = list(planned_faults)
         for draw_fault in self.generator.choices(list(weights), list(weights.values()), k=self.generator.randint(2, 5)):
@@ -73,7 +80,7 @@ class FaultInjector:
                 faults.append(fault)
         with ThreadPoolExecutor(len(faults) + 1) as executor:
             futures = [
-                executor.submit(self.apply_fault, fault, self.generator.uniform(0, 5), self.generator.choice([0.2, 1, 3, 7, 13]))
+                executor.submit(self.apply_fault, fault, self.generator.uniform(0, 5), self.generator.choice(DURATIONS_SECONDS))
                 for fault in faults
             ]
         for future in futures:
@@ -131,6 +138,40 @@ class FaultInjector:
         method = self.generator.choice(["kill", "power_loss", "power_loss", "pause", "pause", "terminate"])
         return self.create_stop(method, self.draw_validators(), method)
 
+    def try_start_recovery(self, index: int) -> bool:
+        faulty_indexes = self.recovering_indexes | {index, *self.consortium.liars}
+        is_tolerated = len(faulty_indexes) <= count_tolerated_faults(self.consortium.initial_count)
+        if is_tolerated:
+            self.recovering_indexes.add(index)
+        return is_tolerated
+
+    def draw_promotion(self) -> Fault:
+        consortium = self.consortium
+        others = [validator.name for validator in consortium.list_validators()[1:]]
+        outage = self.generator.choice(
+            [self.create_stop(method, [consortium.get_validator(0)], method) for method in ("kill", "power_loss", "pause")]
+            + [("hold", [], consortium.proxy.apply_mode("hold", list_directions(["validator-0"], others, True)))]
+        )
+        if 0 in consortium.liars or not consortium.can_seal.is_set() or not self.try_start_recovery(0):
+            return self.draw_validator_crash()
+        return f"promotion after {outage[0]}", ["validator-0", "observer"], self.promote_standby(outage[2])
+
+    @contextmanager
+    def promote_standby(self, outage: AbstractContextManager[None]) -> Iterator[None]:
+        """The first site returns while the standby signs."""
+        if not self.consortium.share_lock.acquire(blocking=False):
+            yield
+            return
+        try:
+            replace_directory("observer/keys", "validators/0/keys")
+            with outage:
+                self.consortium.repeat_command("observer promote --config observer/observer.toml")
+                self.recorder.add_step("promotion")
+            yield
+            self.consortium.repeat_command("observer demote --config observer/observer.toml")
+        finally:
+            self.consortium.share_lock.release()
+
     def draw_validator_data_loss(self) -> Fault:
         consortium, generator = self.consortium, self.fork_generator()
         index = generator.choice(consortium.list_honest_indexes())
@@ -140,10 +181,8 @@ class FaultInjector:
             ["restore", "restore_unmarked"] if Path(backup).exists() else ["backup"]
         )
         action = generator.choice(actions)
-        if len(self.recovering_indexes | {index, *consortium.liars}) > count_tolerated_faults(consortium.initial_count):
+        if action != "backup" and not self.try_start_recovery(index):
             action = "backup"
-        if action != "backup":
-            self.recovering_indexes.add(index)
 
         def change_files() -> None:
             if action == "backup":
@@ -169,10 +208,8 @@ class FaultInjector:
         mode, is_symmetric = self.generator.choice(modes)
         if self.generator.random() < 0.5:
             sources, destinations = destinations, sources
-        directions = [(source, destination) for source in sources for destination in destinations]
-        directions += [direction[::-1] for direction in directions if is_symmetric]
         description = f"{mode} {','.join(sources)} {'<->' if is_symmetric else '->'} {','.join(destinations)}"
-        return description, [], self.consortium.proxy.apply_mode(mode, directions)
+        return description, [], self.consortium.proxy.apply_mode(mode, list_directions(sources, destinations, is_symmetric))
 
     def draw_partition(self) -> Fault:
         names = [validator.name for validator in self.consortium.list_validators()]
@@ -266,7 +303,7 @@ class FaultInjector:
         is_over = threading.Event()
         journals = list(JOURNAL_MEMBERS) * (BURST_THREAD_COUNT // len(JOURNAL_MEMBERS))
         payers = [Payer(self.load, journal, random.Random(generator.random())) for journal in journals]
-        with self.consortium.proxy.apply_mode("throttle", [(source, destination) for source in names for destination in names]):
+        with self.consortium.proxy.apply_mode("throttle", list_directions(names, names, False)):
             with ThreadPoolExecutor(len(payers)) as executor:
                 futures = [executor.submit(payer.run_burst, is_over, 600, size_bytes) for payer in payers]
                 yield

@@ -6,15 +6,23 @@ import threading
 import time
 from pathlib import Path
 
-from consortium import CURRENT, PARTIES, TIMEOUT_SECONDS, Consortium, count_tolerated_faults
+from consortium import CURRENT, JOURNAL_MEMBERS, PARTIES, TIMEOUT_SECONDS, Consortium, count_tolerated_faults
 
 
-def publish_key(consortium: Consortium, member: int, options: str = "") -> None:
-    """Publishes the newest key of the member's keyring."""
-    keyring = Path(f"reader-{member}/keyring")
-    public_key = max(keyring.glob("*.key"), key=lambda path: path.stat().st_mtime_ns).stem
+def publish_key(consortium: Consortium, member: int, options: str = "", copy_delay_seconds: float = 0) -> None:
+    """With copy_delay_seconds, the member's reader gets the new key only after its publication."""
+    keyring = Path(f"members/{member}/keyring")
+    earlier_files = set(keyring.glob("*.key"))
+    consortium.run_command(f"member create-key --keyring {keyring}")
+    [key_file] = set(keyring.glob("*.key")) - earlier_files
+    installed_file = Path(f"reader-{member}/keyring/{key_file.name}")
+    if not copy_delay_seconds:
+        installed_file.hardlink_to(key_file)
     config_option = f"--config members/{member}/member.toml"
-    consortium.repeat_command(f"member publish-key {config_option} --keyring {keyring} --public-key {public_key} {options}")
+    consortium.repeat_command(f"member publish-key {config_option} --keyring {keyring} --public-key {key_file.stem} {options}")
+    if copy_delay_seconds:
+        time.sleep(copy_delay_seconds)
+        installed_file.hardlink_to(key_file)
 
 
 def rotate_keys(consortium: Consortium, generator: random.Random, is_finishing: threading.Event) -> None:
@@ -23,9 +31,18 @@ def rotate_keys(consortium: Consortium, generator: random.Random, is_finishing: 
     consortium.can_seal.set()
     while not is_finishing.wait(generator.uniform(5, 30)):
         member, options = generator.choice(PARTIES), generator.choice(["", "", "--retire-previous"])
-        consortium.recorder.add_step("rotation", member=member, options=options)
-        consortium.run_command(f"member create-key --keyring reader-{member}/keyring")
-        publish_key(consortium, member, options)
+        copy_delay_seconds = generator.choice([0, 0, 4])
+        consortium.recorder.add_step("rotation", member=member, options=options, copy_delay_seconds=copy_delay_seconds)
+        publish_key(consortium, member, options, copy_delay_seconds)
+
+
+def revoke_gateway(consortium: Consortium, generator: random.Random) -> None:
+    member = generator.choice(list(JOURNAL_MEMBERS.values()))
+    config_option = f"--config members/{member}/member.toml"
+    clients = map(json.loads, consortium.repeat_command(f"member clients {config_option}").splitlines())
+    [client_id] = [client["client_id"] for client in clients if client["role"] == "gateway"]
+    consortium.recorder.add_step("revocation", member=member)
+    consortium.repeat_command(f"member revoke {config_option} {client_id}")
 
 
 def read_status(consortium: Consortium) -> dict:

@@ -6,6 +6,7 @@ import argparse
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -22,7 +23,7 @@ from pathlib import Path
 from consortium import CURRENT, JOURNAL_MEMBERS, PARTIES, PORT_COUNT, PREVIOUS, REPOSITORY_ROOT, Consortium, get_launcher
 from event_record import Recorder, read_events, reduce_entry
 from fault_episodes import FaultInjector
-from operator_tasks import activate_protocol_version, approve_change, change_members, rotate_keys
+from operator_tasks import activate_protocol_version, approve_change, change_members, revoke_gateway, rotate_keys
 from page_consumer import Consumer
 from payment_load import Payer, PaymentLoad
 from record_defects import list_undetected_defects
@@ -87,12 +88,15 @@ class Run:
             self.consumers += [Consumer(consortium, member, stream, self.fork_generator()) for stream in ("inbox", "entries")]
         for consumer in self.consumers:
             self.start_task(partial(consumer.follow_stream, self.is_finished))
+        self.start_task(self.record_muted_validators)
         writers = [self.start_task(payer.run_payments) for payer in self.create_payers()]
         writers.append(self.start_task(partial(self.load.run_submit_commands, self.fork_generator())))
+        if consortium.initial_release == PREVIOUS:
+            self.upgrade_validators()
         consortium.start_scenario_clock()
         end_time = time.monotonic() + self.duration_seconds
         if consortium.initial_release == PREVIOUS:
-            self.upgrade_cluster()
+            self.run_episode(partial(activate_protocol_version, consortium), *GATEWAY_NAMES, "database")
         writers.append(self.start_task(partial(rotate_keys, consortium, self.fork_generator(), self.load.is_finishing)))
         consortium.wait_until("all parties have published a key", consortium.can_seal.is_set)
         operator = self.start_task(partial(self.reconfigure_cluster, self.fork_generator(), end_time))
@@ -100,35 +104,43 @@ class Run:
             self.run_episode()
         operator.join()
         self.wait_for_recovery()
+        self.run_episode(partial(revoke_gateway, consortium, self.fork_generator()))
         self.load.is_finishing.set()
         for writer in writers:
             writer.join()
         self.record_final_state()
 
-    def run_episode(self) -> None:
-        self.injector.run_episode([], [])
+    def run_episode(self, operator_task: Callable[[], object] = lambda: None, *reserved_names: str) -> None:
+        operator = self.start_task(operator_task)
+        self.injector.run_episode([], list(reserved_names))
+        operator.join()
         self.restart_exited_services()
         if self.generator.random() < 0.6:
             self.wait_for_recovery()
+
+    def record_muted_validators(self) -> None:
+        while not self.is_finished.wait(5):
+            for index in self.consortium.list_honest_indexes():
+                metrics = self.consortium.get_validator(index).read_page("/metrics")[1]
+                if indexes := re.findall(r'^nauset_peer_muted{\w+="(\d+)".*} 1', metrics, re.MULTILINE):
+                    self.recorder.add_event("forkers", source=f"validator-{index}", indexes=list(map(int, indexes)))
 
     def restart_exited_services(self) -> None:
         for service in list(self.consortium.services.values()):
             service.restart_after_exit()
 
-    def upgrade_cluster(self) -> None:
+    def upgrade_validators(self) -> None:
         for index in self.generator.sample(self.consortium.committee, self.consortium.initial_count):
             self.injector.run_episode([self.injector.create_upgrade(index)], [])
             self.restart_exited_services()
         self.wait_for_recovery()
-        activation = self.start_task(partial(activate_protocol_version, self.consortium))
-        self.injector.run_episode([], [*GATEWAY_NAMES, "database"])
-        activation.join()
 
     def reconfigure_cluster(self, generator: random.Random, end_time: float) -> None:
         """A refresh of the shares, and later a change of the members."""
         for change in (partial(approve_change, self.consortium, ""), partial(change_members, self.consortium, generator)):
             if not self.consortium.is_aborted.wait(generator.uniform(0, 0.5) * max(0, end_time - time.monotonic())):
-                change()
+                with self.consortium.share_lock:
+                    change()
 
     def wait_for_recovery(self) -> None:
         """Without a fault, every service must get past the present."""
@@ -204,10 +216,11 @@ def verify_signatures(consortium: Consortium, record_file: Path) -> None:
 def run_check() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, required=True, help="also selects 4 or 7 validators, the liars and the archives")
-    parser.add_argument("--duration-seconds", type=int, default=240, help="of the faults; an upgrade may outlast it")
+    parser.add_argument("--duration-seconds", type=int, default=240, help="of the faults, after any rolling upgrade")
     parser.add_argument("--upgrade", action="store_true", help=f"start with release {PREVIOUS}, and upgrade during the faults")
     parser.add_argument("--base-port", type=int, default=24000, help=f"the first of {PORT_COUNT} ports")
     parser.add_argument("--keep-files", action="store_true", help="keep the record and the logs also after a pass")
+    parser.add_argument("--plant-defects", action="store_true", help="then test the checker itself, which takes a minute")
     arguments = parser.parse_args()
     build_releases([PREVIOUS, CURRENT] if arguments.upgrade else [CURRENT])
     subprocess.run([REPOSITORY_ROOT / "nauset-lab", "--help"], check=True, capture_output=True)
@@ -231,7 +244,7 @@ def run_check() -> int:
     events = read_events(record_file)
     if not print_verdict(events):
         return 1
-    if undetected_defects := list_undetected_defects(events):
+    if arguments.plant_defects and (undetected_defects := list_undetected_defects(events)):
         print(f"FAILED: the checker accepts the planted defects {undetected_defects}")
         return 1
     if not arguments.keep_files:

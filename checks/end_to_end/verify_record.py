@@ -16,7 +16,13 @@ Violation = tuple[str, str]
 
 RECEIPT_FIELDS = ["kind", "member", "gateway", "sequence", "ordinal", "height", "timestamp", "attributes", "payload_digest"]
 SEQUENCED_KINDS = {"instruction", "cancellation", "undeliverable"}
-STATUS_KINDS = {"final": "instruction", "cancelled": "cancellation", "expired": "cancellation", "undeliverable": "undeliverable"}
+STATUS_KINDS = {
+    "final": "instruction",
+    "cancelled": "cancellation",
+    "expired": "cancellation",
+    "undeliverable": "undeliverable",
+    "revoked": "revocation",
+}
 # Each says that the request had no effect.
 REFUSAL_CODES = {400, 413, 429}
 MAX_PRINTED_VIOLATIONS = 5
@@ -66,12 +72,12 @@ class RecordChecker:
     def list_pages(self, stream: str) -> list[Event]:
         return [page for page in self.events["page"] if page["stream"] == stream]
 
-    def list_violations(self) -> list[Violation]:
+    def list_violations(self) -> Iterator[Violation]:
         checks = [self.check_processes, self.check_plaintext]
         if self.order:
             checks += [self.check_order, self.check_copies, self.check_receipts, self.check_paid_entries, self.check_keys]
             checks += [self.check_submit_commands, self.check_pages, self.check_inbox_entries]
-        return [violation for check in checks for violation in check()]
+        return (violation for check in checks for violation in check())
 
     def check_processes(self) -> Iterator[Violation]:
         for event in self.events["abort"] + self.events["timeout"]:
@@ -183,7 +189,7 @@ class RecordChecker:
             if len(positions) > 1 or len({answer["body"]["status"] for answer in answers}) > 1:
                 yield "contradicted_answer", f"key={key} has positions={positions} and {[a['body']['status'] for a in answers]}"
             for position in positions:
-                if keys_by_position.setdefault(position, key) != key:
+                if keys_by_position.setdefault(position, key) != key and answers[0]["body"]["status"] != "revoked":
                     yield "wrong_answer", f"key={key} and key={keys_by_position[position]} share position={position}"
             for request in requests:
                 if problem := self.find_wrong_answer(request, requests, answers):
@@ -207,7 +213,8 @@ class RecordChecker:
         started = [other for other in requests if other["start_time"] <= request["time"]]
         if code in (0, 429, 503):
             return None
-        if code in (200, 202) and (body["idempotency_key"] != key or not payment["is_valid"]):
+        is_accepted = code == 202 or (code == 200 and body["status"] != "revoked")
+        if (code in (200, 202) and body["idempotency_key"] != key) or (is_accepted and not payment["is_valid"]):
             return "the response is for another key, or accepts an invalid payment"
         if code == 200:
             return self.find_wrong_outcome(request, payment, paid_digests, started)
@@ -269,7 +276,10 @@ class RecordChecker:
         for page in self.events["page"]:
             stream = self.inboxes[page["member"]] if page["stream"] == "inbox" else self.order
             description = {name: value for name, value in page.items() if name != "entries"}
-            cursors = [entry["ordinal"] if page["stream"] == "inbox" else entry[0] for entry in page["entries"]]
+            if page["stream"] == "inbox":
+                cursors = [entry["ordinal"] for entry in page["entries"] if entry["status"] != "key_unavailable"]
+            else:
+                cursors = [position for position, _ in page["entries"]]
             if cursors != list(range(page["cursor"], page["next_cursor"])) or len(cursors) > page["limit"]:
                 yield "incomplete_stream", f"page={description} has cursors={cursors[:20]}"
             # Timestamps never decrease, so the next entry decides.
@@ -296,8 +306,14 @@ class RecordChecker:
                 expected |= {"sender": entry["member"], "recipients": list_recipients(entry), "status": "valid"}
                 expected["is_sealed"] = get_attribute(entry, "directory_version") is not None
                 expected["payload_digest"] = self.plaintexts.get(entry["position"], {}).get("payload_digest")
+                if actual["status"] == "key_unavailable" and self.has_delayed_key(page):
+                    expected |= {"status": "key_unavailable", "payload_digest": None}
                 if actual | expected != actual:
                     yield "wrong_inbox_entry", f"member={page['member']} has entry={actual}; expected {expected}"
+
+    def has_delayed_key(self, page: Event) -> bool:
+        rotations = [rotation for rotation in self.events["rotation"] if rotation["member"] == page["member"]]
+        return any(rotation["copy_delay_seconds"] and rotation["time"] < page["time"] for rotation in rotations)
 
     def summarize_record(self) -> dict[str, object]:
         answers = {request["key"]: request["body"] for request in self.events["request"] if request["code"] == 200}
@@ -314,6 +330,7 @@ class RecordChecker:
             "page_count": len(self.events["page"]),
             "faults": collections.Counter(fault["description"].split()[0] for fault in self.events["fault"]),
             "epochs": [event["epoch"] for event in self.events["epoch"]],
+            "promotion_count": len(self.events["promotion"]),
             "rotation_count": len(self.events["rotation"]),
             "forkers": sorted({index for event in self.events["forkers"] for index in event["indexes"]}),
             "max_recovery_seconds": recovery_seconds,

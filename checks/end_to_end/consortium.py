@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -205,15 +206,16 @@ class Consortium:
         command = ["pg_isready", "--quiet", "-h", "127.0.0.1", "-p", str(self.services["database"].port)]
         self.wait_until("PostgreSQL accepts connections", lambda: subprocess.run(command).returncode == 0)
 
-    def enrol_reader(self, name: str, member: int) -> str:
+    def enrol_reader(self, name: str, member: int) -> None:
         self.run_command(f"client init --dir {name} --role reader --genesis genesis.json --member member-{member}")
         self.run_command(f"member enrol --config members/{member}/member.toml {name}/identity.json")
-        return f"{name}/reader.toml"
 
     def start_readers(self) -> None:
         """Member 0 reads only from its observer, which is also its standby."""
         client_port, metrics_port = self.allocate_port(), self.allocate_port()
-        Path("observer/observer.toml").write_text(Path(self.enrol_reader("observer", 0)).read_text())
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(self.enrol_reader, ["observer", *(f"reader-{member}" for member in PARTIES)], [0, *PARTIES]))
+        shutil.copy("observer/reader.toml", "observer/observer.toml")
         addresses = {"client_listen_address": f"127.0.0.1:{client_port}", "metrics_listen_address": f"127.0.0.1:{metrics_port}"}
         append_settings("observer/observer.toml", self.route_to_validators("observer", "validator_addresses") | addresses)
         append_settings("observer/observer.toml", {"validator_config_file": "validator.toml"})
@@ -225,7 +227,7 @@ class Consortium:
         self.add_service("observer", metrics_port, "observer run --config observer/observer.toml").start_process()
         for member in PARTIES:
             name, port = f"reader-{member}", self.allocate_port()
-            config_file = self.enrol_reader(name, member)
+            config_file = f"{name}/reader.toml"
             if member == 0:
                 public_key = json.loads(Path("observer/identity.json").read_text())["client"]["public_key"]
                 address = self.add_route(name, "observer", client_port)

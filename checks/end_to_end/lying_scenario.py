@@ -1,5 +1,6 @@
 """The input files of the lab's validator, which lies, skews its clock, delays fsync or loses unsynced writes."""
 
+import itertools
 import json
 import random
 from pathlib import Path
@@ -27,8 +28,9 @@ def write_scenario(generator: random.Random, validator_count: int, liars: list[i
     add_fault("clock_skew", [skewed_index], generator.uniform(0, duration_seconds), skew_ms=generator.choice([-1, 1]) * 3_600_000)
     add_fault("slow_disk", [generator.randrange(validator_count)], generator.uniform(0, duration_seconds))
     if liars:
+        actions = itertools.cycle(generator.sample(LYING_ACTIONS, len(LYING_ACTIONS)))
         for at_seconds in range(0, duration_seconds, 8):
-            add_fault(generator.choice(LYING_ACTIONS), liars, at_seconds)
+            add_fault(next(actions), liars, at_seconds)
         # A muted validator can lie only to clients, so a fork is late.
         at_seconds = round(duration_seconds * generator.uniform(0.6, 0.9))
         add_fault(generator.choice(FORKING_ACTIONS), liars, at_seconds, conflicting_unit_count=generator.choice([2, 10_000]))

@@ -4,6 +4,8 @@ import json
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from consortium import CURRENT, JOURNAL_MEMBERS, PARTIES, TIMEOUT_SECONDS, Consortium, count_tolerated_faults
@@ -26,8 +28,8 @@ def publish_key(consortium: Consortium, member: int, options: str = "", copy_del
 
 
 def rotate_keys(consortium: Consortium, generator: random.Random, is_finishing: threading.Event) -> None:
-    for member in PARTIES:
-        publish_key(consortium, member)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(partial(publish_key, consortium), PARTIES))
     consortium.can_seal.set()
     while not is_finishing.wait(generator.uniform(5, 30)):
         member, options = generator.choice(PARTIES), generator.choice(["", "", "--retire-previous"])

@@ -86,6 +86,7 @@ def list_defects(events: list[Event]) -> Iterator[Defect]:
     yield "a paid refusal", "refused_but_final", answer, [answer | {"code": 429, "body": {}}]
     yield "a saved key without an outcome", "silent_drop", answer, [answer | {"code": 202, "start_time": order["time"]}]
     yield "a line without a receipt", "silent_drop", submit, [submit | {"receipts": submit["receipts"][:-1]}]
+    yield "a paid line that was not submitted", "refused_but_final", submit, [submit | {"error": "nothing was submitted"}]
     yield "receipts in another order", "position_gap", submit, [submit | {"receipts": submit["receipts"][::-1]}]
     yield "an omitted inbox entry", "incomplete_stream", page, [page | {"entries": page["entries"][1:]}]
     yield "another inbox entry", "wrong_inbox_entry", page, [update_path(page, ["entries", 0], {"position": 0})]

@@ -4,6 +4,7 @@
 import argparse
 import collections
 import json
+import re
 import struct
 import sys
 from collections.abc import Iterator
@@ -261,15 +262,24 @@ class RecordChecker:
             positions = [receipt["position"] for receipt in command["receipts"]]
             if positions != sorted(set(positions)):
                 yield "position_gap", f"submit has printed positions={positions}"
-            for key, receipt in zip(command["keys"], command["receipts"], strict=False):
-                if self.paid_positions.get(key, []) != ([receipt["position"]] if receipt["kind"] == "instruction" else []):
-                    yield "wrong_answer", f"submit has printed position={receipt['position']} for key={key}"
-            is_complete = len(command["receipts"]) == len(command["keys"])
-            if not is_complete and not command["is_killed"] and not (command["exit_code"] and command["error"]):
-                yield (
-                    "silent_drop",
-                    f"submit has printed {len(positions)} receipts for {len(command['keys'])} lines, and no error",
-                )
+            keys, error = command["keys"], command["error"]
+            listed_keys, refused_keys = set(), set()
+            for first, last, state in re.findall(r"lines (\d+) to (\d+), from sequence=\d+, ([^;]*)", error):
+                listed_keys.update(keys[int(first) - 1 : int(last)])
+                refused_keys.update(keys[int(first) - 1 : int(last)] if state.startswith("will never") else [])
+            if match := re.search(r"nothing (?:after line (\d+) )?was submitted", error):
+                refused_keys.update(keys[int(match[1] or 0) :])
+            if paid_keys := refused_keys & self.paid_positions.keys():
+                yield "refused_but_final", f"submit has paid keys={paid_keys} despite error={error}"
+            printed_keys = [
+                self.plaintexts.get(receipt["position"], {}).get("key")
+                for receipt in command["receipts"]
+                if receipt["kind"] == "instruction"
+            ]
+            if printed_keys != [key for key in keys if key in printed_keys]:
+                yield "wrong_answer", f"submit has printed the receipts of keys={printed_keys} for keys={keys}"
+            if not command["is_killed"] and (dropped_keys := set(keys) - {*printed_keys, *listed_keys, *refused_keys}):
+                yield "silent_drop", f"submit has neither a receipt nor an error for keys={dropped_keys}"
 
     def check_pages(self) -> Iterator[Violation]:
         read_cursors: dict[tuple[int, str], set[int]] = collections.defaultdict(set)

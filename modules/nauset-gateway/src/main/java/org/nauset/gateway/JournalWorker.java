@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.port.GatewayClock;
 import org.nauset.gateway.internal.session.GatewayStateMachine;
 import org.nauset.gateway.internal.session.InstanceContext;
 import org.nauset.gateway.internal.session.Request;
@@ -23,15 +24,19 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** The thread that runs the state machine. The requests that arrive during one step share the next step's commit. */
 final class JournalWorker {
+    static final int MAX_STEP_REQUEST_COUNT = 2048;
+
     /** Covers a commit that stalls for 1.6 s at 10,000 requests per second. */
     private static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
-    private static final int MAX_STEP_REQUEST_COUNT = 2048;
+    /** Half of the promised 3 s, because the request's own step and its receipt follow. */
+    private static final long MAX_QUEUE_MILLIS = 1500;
 
     /** A commit costs as much as ten payments. Under load, this halves the thread's CPU time, and adds 1 ms on average. */
     private static final long MIN_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final GatewayStateMachine machine;
+    private final GatewayClock clock;
     private final Supplier<@Nullable String> journalStallReader;
     private final Runnable portCloser;
     private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(MAX_QUEUED_REQUEST_COUNT);
@@ -41,6 +46,7 @@ final class JournalWorker {
     /** Only the thread uses it. */
     private final List<Request> stepRequests = new ArrayList<>();
 
+    private volatile int queueLimit = MAX_QUEUED_REQUEST_COUNT;
     private volatile @Nullable DurableStatus closedStatus;
     private volatile boolean isDraining;
     private volatile boolean isClosing;
@@ -51,6 +57,7 @@ final class JournalWorker {
      */
     JournalWorker(InstanceContext context, Supplier<@Nullable String> journalStallReader, Runnable portCloser) {
         machine = new GatewayStateMachine(context, wakeUpSignal::release);
+        clock = context.clock();
         this.journalStallReader = journalStallReader;
         this.portCloser = portCloser;
     }
@@ -70,11 +77,11 @@ final class JournalWorker {
     }
 
     void addRequest(Request request) {
-        if (!requests.offer(request)) {
+        int limit = queueLimit;
+        if (requests.size() >= limit || !requests.offer(request)) {
             request.reply()
                     .completeExceptionally(new ClientException(
-                            ErrorCode.OVERLOADED,
-                            "request_count=" + MAX_QUEUED_REQUEST_COUNT + " are waiting for the journal"));
+                            ErrorCode.OVERLOADED, "request_count=" + limit + " are waiting for the journal"));
             return;
         }
         // The thread sets the status before it empties the queue, so one of the two refuses the request.
@@ -139,7 +146,9 @@ final class JournalWorker {
             long startNanos = System.nanoTime();
             wakeUpSignal.drainPermits();
             requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
+            long startMillis = clock.getMonotonicMillis();
             boolean hasMoreEvents = machine.runStep(stepRequests);
+            queueLimit = computeQueueLimit(stepRequests.size(), clock.getMonotonicMillis() - startMillis);
             stepRequests.clear();
             Phase phase = machine.getStatus().phase();
             if (phase == Phase.ACTIVE || phase == Phase.STANDBY) {
@@ -153,6 +162,14 @@ final class JournalWorker {
                         wakeUpSignal.tryAcquire(GatewayStateMachine.STEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             }
         }
+    }
+
+    /** A slow journal refuses the excess at once, instead of answering every request late. Only a full step shows its capacity. */
+    private static int computeQueueLimit(int requestCount, long stepMillis) {
+        long servedCount = requestCount * MAX_QUEUE_MILLIS / Math.max(1, stepMillis);
+        return requestCount < MAX_STEP_REQUEST_COUNT
+                ? MAX_QUEUED_REQUEST_COUNT
+                : (int) Math.max(MAX_STEP_REQUEST_COUNT, Math.min(MAX_QUEUED_REQUEST_COUNT, servedCount));
     }
 
     private void refuseRequests(String detail) {

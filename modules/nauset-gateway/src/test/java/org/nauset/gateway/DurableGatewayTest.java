@@ -266,6 +266,35 @@ class DurableGatewayTest extends GatewayFixture {
         waitForPhase(gateway, Phase.ACTIVE);
     }
 
+    @Test
+    void slowJournalRefusesWhatItCannotAnswerInTime() throws Exception {
+        int stepCount = JournalWorker.MAX_STEP_REQUEST_COUNT;
+        DurableGateway gateway = openGateway(addFaults(getJournal("a")));
+        waitForPhase(gateway, Phase.ACTIVE);
+        faults.heartbeatSignal = new CountDownLatch(1);
+        CompletableFuture<List<CompletableFuture<DurableSubmission>>> refusals;
+        try {
+            waitUntil(() -> faults.isHeartbeatSuspended);
+            List<CompletableFuture<DurableSubmission>> replies = findUnknownKeys(gateway, stepCount + 1);
+            assertThat(replies).noneMatch(CompletableFuture::isDone);
+            // These run on the journal's thread: within the full step, and within the next one.
+            var unused = replies.get(0).handle((submission, failure) -> skippedMillis.addAndGet(2000));
+            refusals = replies.get(stepCount)
+                    .handle((submission, failure) -> findUnknownKeys(gateway, stepCount + 5).stream()
+                            .filter(CompletableFuture::isDone)
+                            .toList());
+        } finally {
+            faults.heartbeatSignal.countDown();
+        }
+
+        assertThat(waitForResult(refusals)).hasSize(5).allSatisfy(reply -> assertRefused(reply, ErrorCode.OVERLOADED));
+        submitUntilAccepted(gateway, 0);
+    }
+
+    private static List<CompletableFuture<DurableSubmission>> findUnknownKeys(DurableGateway gateway, int count) {
+        return Stream.generate(() -> gateway.find("unknown")).limit(count).toList();
+    }
+
     private static Credentials createUnknownCredentials() {
         return Credentials.create(CallerRole.GATEWAY, 0, new byte[32]);
     }

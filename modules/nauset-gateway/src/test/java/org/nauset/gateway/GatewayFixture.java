@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -66,6 +67,9 @@ abstract class GatewayFixture {
     GatewaySettings gatewaySettings = GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(1);
     Duration startTimeout = FakeCluster.TIMEOUT;
     Duration wallOffset = Duration.ZERO;
+    /** Added to both clocks, also of running instances. */
+    final AtomicLong skippedMillis = new AtomicLong();
+
     Duration journalTimeout = FakeCluster.TIMEOUT;
     /** What the instances take for the cluster's limit; 0 for the real one. */
     volatile int maxPayloadBytes;
@@ -109,15 +113,16 @@ abstract class GatewayFixture {
         return new JournalSettings(faults.wrapConnector(journal.connector), journal.keyRetention);
     }
 
-    private record OffsetClock(GatewayClock clock, Duration wallOffset) implements GatewayClock {
+    private record OffsetClock(GatewayClock clock, Duration wallOffset, AtomicLong skippedMillis)
+            implements GatewayClock {
         @Override
         public long getWallMillis() {
-            return clock.getWallMillis() + wallOffset.toMillis();
+            return clock.getWallMillis() + wallOffset.toMillis() + skippedMillis.get();
         }
 
         @Override
         public long getMonotonicMillis() {
-            return clock.getMonotonicMillis();
+            return clock.getMonotonicMillis() + skippedMillis.get();
         }
     }
 
@@ -131,7 +136,7 @@ abstract class GatewayFixture {
                 credentials,
                 journal,
                 () -> openClusterPort(credentials),
-                new OffsetClock(new SystemClock(), wallOffset),
+                new OffsetClock(new SystemClock(), wallOffset, skippedMillis),
                 journalTimeout,
                 startTimeout);
         gateways.add(gateway);

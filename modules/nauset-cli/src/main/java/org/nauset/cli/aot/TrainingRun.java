@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The workload from which the JVM records its cache: a temporary cluster on the loopback interface, in one JVM, with
- * load, faults and the client commands. The JIT compiler leaves out branches that the profiles lack, and a validator that
+ * load, faults, an HTTP gateway and the client commands. The JIT compiler leaves out branches that the profiles lack, and a validator that
  * takes one must compile the method again. Its argument is an empty directory.
  */
 public final class TrainingRun {
@@ -67,17 +67,21 @@ public final class TrainingRun {
         try {
             new TrainingRun(new ClusterLayout(Path.of(arguments[0]))).runWorkload();
         } catch (Exception e) {
-            LoggerFactory.getLogger(TrainingRun.class).error("The training run failed", e);
-            // Unlike exit, this writes no cache.
-            Runtime.getRuntime().halt(1);
+            haltWithError(e);
         }
         System.exit(0);
     }
 
+    private static void haltWithError(Throwable failure) {
+        LoggerFactory.getLogger(TrainingRun.class).error("The training run failed", failure);
+        // Unlike exit, this writes no cache.
+        Runtime.getRuntime().halt(1);
+    }
+
     private void runWorkload() throws Exception {
-        int unusedPort = LoopbackPorts.reservePorts(1 + VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
+        int unusedPort = LoopbackPorts.reservePorts(2 + VALIDATOR_COUNT * ValidatorAddresses.PORTS_PER_VALIDATOR);
         List<ValidatorAddresses> addresses = ValidatorAddresses.assignAddresses(
-                VALIDATOR_COUNT, List.of(ValidatorAddresses.LOOPBACK_HOST), unusedPort + 1);
+                VALIDATOR_COUNT, List.of(ValidatorAddresses.LOOPBACK_HOST), unusedPort + 2);
         TestClusterWriter.writeCluster(TestClusterOptions.createDefaults(layout.directory(), addresses, GATEWAY_COUNT)
                 .withValidatorSettings(index -> createSettings(index, unusedPort)));
         runCommand("validator", "run", "--help");
@@ -100,6 +104,7 @@ public final class TrainingRun {
             load.submitInstructions(INSTRUCTIONS_PER_PHASE, STEADY_OPEN_COUNT);
             liveReader.join();
         }
+        loadHttpGateway(new NetworkAddress(ValidatorAddresses.LOOPBACK_HOST, unusedPort + 1));
         for (ValidatorAddresses validatorAddresses : addresses) {
             URI uri = URI.create("http://" + validatorAddresses.metricsAddress() + "/metrics");
             try (InputStream metrics =
@@ -119,6 +124,24 @@ public final class TrainingRun {
     private Validator startValidator(int validatorIndex) {
         return Validator.start(
                 ValidatorConfig.read(layout.getValidatorConfigFile(validatorIndex)), ValidatorExtensions.NONE);
+    }
+
+    /** The gateway runs until the JVM exits. */
+    private void loadHttpGateway(NetworkAddress address) throws Exception {
+        Path stateDirectory = layout.directory().resolve("http-gateway");
+        Thread.ofPlatform()
+                .daemon()
+                .uncaughtExceptionHandler((thread, failure) -> haltWithError(failure))
+                .start(() -> runCommand(
+                        "gateway",
+                        "serve",
+                        "--config",
+                        layout.getGatewayConfigFile(GATEWAY_COUNT - 2).toString(),
+                        "--state-dir",
+                        stateDirectory.toString(),
+                        "--listen",
+                        address.toString()));
+        new HttpTrainingLoad(address, stateDirectory.resolve("token")).sendPayments();
     }
 
     private void readEntries() {

@@ -263,7 +263,8 @@ class RecordChecker:
             if positions != sorted(set(positions)):
                 yield "position_gap", f"submit has printed positions={positions}"
             keys, error = command["keys"], command["error"]
-            listed_keys, refused_keys = set(), set()
+            listed_keys: set[str] = set()
+            refused_keys: set[str] = set()
             for first, last, state in re.findall(r"lines (\d+) to (\d+), from sequence=\d+, ([^;]*)", error):
                 listed_keys.update(keys[int(first) - 1 : int(last)])
                 refused_keys.update(keys[int(first) - 1 : int(last)] if state.startswith("will never") else [])

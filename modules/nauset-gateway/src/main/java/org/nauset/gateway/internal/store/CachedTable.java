@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.protocol.encoding.Bytes;
@@ -15,8 +16,8 @@ public final class CachedTable {
     private final IntegrityChecker checker;
     private final Table table;
     private final Map<Bytes, StoredRow> rows = new LinkedHashMap<>();
-    /** Whether the store has a row, for each key that has changed since the last {@link #writeChanges}. */
-    private final Map<Bytes, Boolean> isStoredByChangedKey = new LinkedHashMap<>();
+    /** The store's row, for each key that has changed since the last {@link #writeChanges}. */
+    private final Map<Bytes, Optional<StoredRow>> storedRowsByChangedKey = new LinkedHashMap<>();
 
     private Totals totals = Totals.EMPTY;
     private Totals scannedTotals = Totals.EMPTY;
@@ -53,7 +54,7 @@ public final class CachedTable {
     public void putRow(Bytes key, long sortValue, Bytes content) {
         removeRow(key);
         StoredRow row = checker.createRow(table, key, sortValue, content);
-        isStoredByChangedKey.putIfAbsent(key, false);
+        storedRowsByChangedKey.putIfAbsent(key, Optional.empty());
         rows.put(key, row);
         totals = totals.addRow(row.checksum());
     }
@@ -61,27 +62,36 @@ public final class CachedTable {
     public @Nullable StoredRow removeRow(Bytes key) {
         StoredRow row = rows.remove(key);
         if (row != null) {
-            isStoredByChangedKey.putIfAbsent(key, true);
+            storedRowsByChangedKey.putIfAbsent(key, Optional.of(row));
             totals = totals.removeRow(row.checksum());
         }
         return row;
     }
 
-    /** Must precede each commit. */
+    /**
+     * Must precede each commit. It writes no unchanged content: a session's start renumbers every pending row, and writing their
+     * payloads to a slow database would exceed the timeouts after which the session ends or a standby takes the journal.
+     */
     public void writeChanges() throws JournalException {
         List<StoredRow> changedRows = new ArrayList<>();
+        List<StoredRow> renumberedRows = new ArrayList<>();
         List<StoredRow> addedRows = new ArrayList<>();
         List<Bytes> removedKeys = new ArrayList<>();
-        isStoredByChangedKey.forEach((key, isStored) -> {
+        storedRowsByChangedKey.forEach((key, storedRow) -> {
             StoredRow row = rows.get(key);
-            if (row != null) {
-                (isStored ? changedRows : addedRows).add(row);
-            } else if (isStored) {
-                removedKeys.add(key);
+            if (row == null) {
+                storedRow.ifPresent(stored -> removedKeys.add(key));
+            } else if (storedRow.isEmpty()) {
+                addedRows.add(row);
+            } else if (!storedRow.get().content().equals(row.content())) {
+                changedRows.add(row);
+            } else if (storedRow.get().sortValue() != row.sortValue()) {
+                renumberedRows.add(row);
             }
         });
-        isStoredByChangedKey.clear();
-        if (store.removeRows(table, removedKeys) != removedKeys.size()) {
+        storedRowsByChangedKey.clear();
+        if (store.removeRows(table, removedKeys) != removedKeys.size()
+                || store.updateSortValues(table, renumberedRows) != renumberedRows.size()) {
             throw checker.recordDamage(store, table, "a row is missing");
         }
         store.putRows(table, changedRows);

@@ -42,6 +42,12 @@ public interface RowStore {
         putRows(table, rows);
     }
 
+    /** Like {@link #putRows} for present keys whose content is unchanged, which is faster. Returns the number of written rows. */
+    default int updateSortValues(Table table, List<StoredRow> rows) throws JournalException {
+        putRows(table, rows);
+        return rows.size();
+    }
+
     /** Returns the number of removed rows. */
     int removeRows(Table table, List<Bytes> keys) throws JournalException;
 

@@ -144,6 +144,14 @@ public final class SqlRowStore implements RowStore {
     }
 
     @Override
+    public int updateSortValues(Table table, List<StoredRow> rows) throws JournalException {
+        return runSql(() -> statements.updateBatch(
+                "UPDATE " + table.sqlName + " SET " + table.sortColumn + " = ?, checksum = ? WHERE key_digest = ?",
+                rows,
+                row -> List.of(row.sortValue(), row.checksum(), row.key())));
+    }
+
+    @Override
     public int removeRows(Table table, List<Bytes> keys) throws JournalException {
         return runSql(() -> statements.updateRowsIn("DELETE FROM " + table.sqlName + " WHERE key_digest", keys));
     }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.nauset.gateway.internal.store.RowStore.KeyRange;
 import org.nauset.protocol.encoding.Bytes;
@@ -99,6 +100,15 @@ public final class StatementCache {
         return changedCount;
     }
 
+    /** Runs sql once per value, whose parameters must be small. Returns the number of changed rows. */
+    <T> int updateBatch(String sql, List<T> values, Function<T, List<?>> toParameters) throws SQLException {
+        int changedCount = 0;
+        for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
+            changedCount += runBatch(sql, values.subList(start, Math.min(values.size(), start + MAX_LIST_LENGTH)), toParameters);
+        }
+        return changedCount;
+    }
+
     /** Reads any number of rows in bounded memory and short round trips, and returns that number. It needs a transaction. */
     public long scanRows(String sql, int maxRowBytes, RowHandler handler) throws SQLException {
         int fetchCount = Math.max(1, MAX_ROUND_TRIP_BYTES / (ROW_OVERHEAD_BYTES + maxRowBytes));
@@ -125,7 +135,7 @@ public final class StatementCache {
         progressHandler.run();
     }
 
-    /** Whether updateRows or insertRows has run a statement in this transaction. */
+    /** Whether a statement of this transaction may have changed a row. */
     boolean hasUpdates() {
         return hasUpdates;
     }
@@ -185,15 +195,21 @@ public final class StatementCache {
     }
 
     private void insertAsBatch(String prefix, String suffix, List<StoredRow> rows) throws SQLException {
-        String sql = prefix + " VALUES (?, ?, ?, ?) " + suffix;
+        runBatch(
+                prefix + " VALUES (?, ?, ?, ?) " + suffix,
+                rows,
+                row -> List.of(row.key(), row.sortValue(), row.content(), row.checksum()));
+    }
+
+    private <T> int runBatch(String sql, List<T> values, Function<T, List<?>> toParameters) throws SQLException {
         database.sendHeartbeat();
         hasUpdates = true;
-        for (StoredRow row : rows) {
-            bindParameters(sql, List.of(row.key(), row.sortValue(), row.content(), row.checksum()))
-                    .addBatch();
+        for (T value : values) {
+            bindParameters(sql, toParameters.apply(value)).addBatch();
         }
-        bindParameters(sql, List.of()).executeBatch();
+        int changedCount = Arrays.stream(bindParameters(sql, List.of()).executeBatch()).sum();
         progressHandler.run();
+        return changedCount;
     }
 
     private static String appendList(String sql, List<?> page) {

@@ -216,12 +216,36 @@ class SqlJournalTest {
 
     @Test
     void heartbeatContinuesWhileLargePayloadsAreWrittenAndRead() throws Exception {
-        List<PendingRow> rows = IntStream.range(0, 512)
-                .mapToObj(index -> SampleRows.createPendingRow(index, Bytes.wrap(new byte[32 << 10])))
-                .toList();
+        List<PendingRow> rows = createLargeRows();
         fillJournal(port, List.of(), rows);
         assertThat(faults.heartbeatCount.getAndSet(0)).isGreaterThanOrEqualTo(64);
         assertThat(retakeJournal(port).readPendingRows()).isEqualTo(rows);
         assertThat(faults.heartbeatCount.get()).isGreaterThanOrEqualTo(64);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1000, 2"})
+    void renumberingWritesNoPayload(long sequenceOffset, int expectedRoundTripCount) throws Exception {
+        HeldJournal journal = fillJournal(port, List.of(), createLargeRows());
+        // A heartbeat precedes each round trip.
+        faults.heartbeatCount.set(0);
+        journal.commitChanges(CONTEXT.createEmptyState());
+        int commitRoundTripCount = faults.heartbeatCount.getAndSet(0);
+        List<PendingRow> renumberedRows = createLargeRows().stream()
+                .map(row -> row.withSequence(row.sequence() + sequenceOffset))
+                .toList();
+
+        journal.putPendingRows(renumberedRows);
+        journal.commitChanges(STATE);
+        assertThat(faults.heartbeatCount.get() - commitRoundTripCount).isEqualTo(expectedRoundTripCount);
+        HeldJournal retaken = retakeJournal(port);
+        assertThat(retaken.readPendingRows()).isEqualTo(renumberedRows);
+        assertThat(retaken.getState()).isEqualTo(STATE);
+    }
+
+    private static List<PendingRow> createLargeRows() {
+        return IntStream.range(0, 512)
+                .mapToObj(index -> SampleRows.createPendingRow(index, Bytes.wrap(new byte[32 << 10])))
+                .toList();
     }
 }

@@ -26,6 +26,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 final class JournalWorker {
     static final int MAX_STEP_REQUEST_COUNT = 2048;
 
+    /** Even on a slow link, a step must end before its session counts as suspended, and before a standby takes the journal. */
+    private static final int MAX_STEP_PAYLOAD_BYTES = 4 << 20;
+
     /** Covers a commit that stalls for 1.6 s at 10,000 requests per second. */
     private static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 
@@ -145,10 +148,13 @@ final class JournalWorker {
                 && !(isDraining && requests.isEmpty() && machine.getStatus().pendingCount() == 0)) {
             long startNanos = System.nanoTime();
             wakeUpSignal.drainPermits();
-            requests.drainTo(stepRequests, MAX_STEP_REQUEST_COUNT);
+            boolean isFull = takeStepRequests();
             long startMillis = clock.getMonotonicMillis();
             boolean hasMoreEvents = machine.runStep(stepRequests);
-            queueLimit = computeQueueLimit(stepRequests.size(), clock.getMonotonicMillis() - startMillis);
+            // Only a full step shows the journal's capacity.
+            queueLimit = isFull
+                    ? computeQueueLimit(stepRequests.size(), clock.getMonotonicMillis() - startMillis)
+                    : MAX_QUEUED_REQUEST_COUNT;
             stepRequests.clear();
             Phase phase = machine.getStatus().phase();
             if (phase == Phase.ACTIVE || phase == Phase.STANDBY) {
@@ -164,12 +170,24 @@ final class JournalWorker {
         }
     }
 
-    /** A slow journal refuses the excess at once, instead of answering every request late. Only a full step shows its capacity. */
+    /** Returns whether the step is full. */
+    private boolean takeStepRequests() {
+        int payloadBytes = 0;
+        while (stepRequests.size() < MAX_STEP_REQUEST_COUNT && payloadBytes < MAX_STEP_PAYLOAD_BYTES) {
+            Request request = requests.poll();
+            if (request == null) {
+                return false;
+            }
+            stepRequests.add(request);
+            payloadBytes += request.payload().getLength();
+        }
+        return true;
+    }
+
+    /** A slow journal refuses the excess at once, instead of answering every request late. */
     private static int computeQueueLimit(int requestCount, long stepMillis) {
         long servedCount = requestCount * MAX_QUEUE_MILLIS / Math.max(1, stepMillis);
-        return requestCount < MAX_STEP_REQUEST_COUNT
-                ? MAX_QUEUED_REQUEST_COUNT
-                : (int) Math.max(MAX_STEP_REQUEST_COUNT, Math.min(MAX_QUEUED_REQUEST_COUNT, servedCount));
+        return (int) Math.max(MAX_STEP_REQUEST_COUNT, Math.min(MAX_QUEUED_REQUEST_COUNT, servedCount));
     }
 
     private void refuseRequests(String detail) {

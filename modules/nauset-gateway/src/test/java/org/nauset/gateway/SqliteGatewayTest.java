@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,21 @@ class SqliteGatewayTest extends GatewayFixture {
                                 .toString())
                 .start();
         assertThat(probe.getInputStream()).hasContent("held");
+    }
+
+    @Test
+    void burstOfLargePayloadsIsSplitIntoTransactionsOfFourMebibytes() throws Exception {
+        DurableGateway gateway = openGateway(addFaults(getJournal("a")));
+        waitForPhase(gateway, Phase.ACTIVE);
+        setBehavior(Behavior.CENSOR);
+        faults.resumeSignal = new CountDownLatch(1);
+        List<CompletableFuture<DurableSubmission>> replies = IntStream.range(0, 512)
+                .mapToObj(index -> gateway.submit("k" + index, Bytes.wrap(new byte[32 << 10])))
+                .toList();
+        faults.resumeSignal.countDown();
+
+        replies.forEach(GatewayFixture::waitForResult);
+        assertThat(faults.insertCommitCount.get()).isGreaterThanOrEqualTo(4);
     }
 
     @Test

@@ -104,7 +104,8 @@ public final class StatementCache {
     <T> int updateBatch(String sql, List<T> values, Function<T, List<?>> toParameters) throws SQLException {
         int changedCount = 0;
         for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
-            changedCount += runBatch(sql, values.subList(start, Math.min(values.size(), start + MAX_LIST_LENGTH)), toParameters);
+            changedCount += runBatch(
+                    sql, values.subList(start, Math.min(values.size(), start + MAX_LIST_LENGTH)), toParameters);
         }
         return changedCount;
     }
@@ -207,7 +208,8 @@ public final class StatementCache {
         for (T value : values) {
             bindParameters(sql, toParameters.apply(value)).addBatch();
         }
-        int changedCount = Arrays.stream(bindParameters(sql, List.of()).executeBatch()).sum();
+        int changedCount =
+                Arrays.stream(bindParameters(sql, List.of()).executeBatch()).sum();
         progressHandler.run();
         return changedCount;
     }

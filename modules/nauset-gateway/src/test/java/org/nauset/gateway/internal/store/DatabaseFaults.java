@@ -25,6 +25,9 @@ public final class DatabaseFaults {
 
     public volatile boolean isHeartbeatSuspended;
     public final AtomicInteger heartbeatCount = new AtomicInteger();
+    /** The commits that have added a pending row. */
+    public final AtomicInteger insertCommitCount = new AtomicInteger();
+
     private boolean hasInserted;
 
     public Database.Connector wrapConnector(Database.Connector connector) {
@@ -56,6 +59,7 @@ public final class DatabaseFaults {
         return Reflection.newProxy(Connection.class, (proxy, method, arguments) -> {
             if (method.getName().equals("commit") && hasInserted) {
                 hasInserted = false;
+                insertCommitCount.incrementAndGet();
                 injectFault(connection);
             }
             Object result = invokeMethod(connection, method, arguments);

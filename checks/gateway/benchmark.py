@@ -31,9 +31,8 @@ def measure_journal(journal: str, arguments: argparse.Namespace) -> None:
         wait_until("the gateway is ready", lambda: is_ready(gateway))
         # Gateways 0 and 4 belong to the same member, so they use the same validator.
         plain_config = deployment.cluster_directory / "gateways/4.toml"
-        http, plain = run_load(
-            deployment, gateway, arguments.latency_rate, arguments.payload_bytes, arguments.seconds, plain_config
-        )
+        seconds = arguments.latency_seconds or arguments.seconds
+        http, plain = run_load(deployment, gateway, arguments.latency_rate, arguments.payload_bytes, seconds, plain_config)
         added_millis = {name: round(http[name] - plain[name], 1) for name in ("p50_millis", "p99_millis")}
         for name, result in {"http": http, "plain": plain, "added": added_millis}.items():
             print(journal, f"{name}_{arguments.latency_rate}", json.dumps(result), flush=True)
@@ -53,6 +52,7 @@ def main() -> None:
     parser.add_argument("--payload-bytes", type=int, default=300)
     parser.add_argument("--seconds", type=int, default=60, help="the measured time of each load")
     parser.add_argument("--latency-rate", type=int, default=4000, help="the payments per second beside the plain gateway")
+    parser.add_argument("--latency-seconds", type=int, help="the measured time of that load; default: --seconds")
     parser.add_argument("--rates", type=int, nargs="*", default=[10_000, 20_000], help="those of the sustained loads")
     parser.add_argument("--base-port", type=int, default=17400, help="the first of 14 free ports")
     arguments = parser.parse_args()

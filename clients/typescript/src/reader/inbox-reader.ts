@@ -41,9 +41,13 @@ export class InboxReader extends Reader<InboxEntry> {
   ): InboxReader {
     const { memberIndex } = credentials;
     const feed: Feed = {
-      openStream(channel, ordinal, signal) {
+      async *openStream(channel, ordinal, signal) {
         const chunks = channel.openStream("ReadInbox", { fromOrdinal: `${ordinal}` }, signal);
-        return verifyInboxBlocks(genesis, memberIndex, chunks, ordinal);
+        for await (const block of verifyInboxBlocks(genesis, memberIndex, chunks, ordinal)) {
+          // The end of a removed member's inbox closes all links, so a buffered block must not need one.
+          await reader.fetchDirectory(block.entries, signal);
+          yield block;
+        }
       },
       async requestHead(channel, knownHeight, signal) {
         const { head, endOrdinal } = await channel.callUnary("GetInboxHead", { knownHeight: `${knownHeight}` }, signal);
@@ -54,7 +58,8 @@ export class InboxReader extends Reader<InboxEntry> {
         };
       },
     };
-    return new InboxReader(new Cluster(genesis, credentials, options), feed, keyring, fromOrdinal);
+    const reader = new InboxReader(new Cluster(genesis, credentials, options), feed, keyring, fromOrdinal);
+    return reader;
   }
 
   /** By the index of the sender's member, how many key blocks had to be checked. Each costs milliseconds. */
@@ -63,9 +68,7 @@ export class InboxReader extends Reader<InboxEntry> {
   }
 
   protected override async convertEntries({ entries, endIndex }: VerifiedBlock): Promise<InboxEntry[]> {
-    const { directoryCache, follower } = this;
-    const version = entries.reduce((max, entry) => Math.max(max, entry.attributes.directoryVersion ?? 0), 0);
-    await directoryCache.fetchUntil(() => directoryCache.directory.version >= version, follower.signal);
+    const { directoryCache } = this;
     const openedPayloads: OpenedPayload[] = [];
     while (openedPayloads.length < entries.length) {
       const batch = entries.slice(openedPayloads.length, openedPayloads.length + MAX_CONCURRENT_OPENINGS);
@@ -81,5 +84,10 @@ export class InboxReader extends Reader<InboxEntry> {
 
   protected override isUndecided(entry: InboxEntry): boolean {
     return entry.status === "key_unavailable";
+  }
+
+  private async fetchDirectory(entries: Entry[], signal: AbortSignal): Promise<void> {
+    const version = entries.reduce((max, entry) => Math.max(max, entry.attributes.directoryVersion ?? 0), 0);
+    await this.directoryCache.fetchUntil(() => this.directoryCache.directory.version >= version, signal);
   }
 }

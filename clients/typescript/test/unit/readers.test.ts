@@ -175,6 +175,27 @@ test("buffers a bounded amount for an application that does not read, and keeps 
   await assert.rejects(reader.readBlock(), { code: "CLOSED" });
 });
 
+test("returns a removed member's buffered entries before REVOKED, although they need the directory", async (context) => {
+  const cluster = new FakeCluster(context);
+  const keyringDirectory = createTemporaryDirectory(context);
+  await cluster.publishKey(0);
+  await installKey(keyringDirectory, await cluster.publishKey(1));
+  const { ledger, gatewayCredentials, clock } = cluster;
+  const sealer = new PayloadSealer(ledger.genesis.clusterId, gatewayCredentials.clientId, 0, clock);
+  const directory = KeyDirectory.EMPTY.addPublications(Buffer.concat(ledger.publications));
+  const { payload, directoryVersion } = await sealer.sealPayload(directory, [1], Buffer.from("0"));
+  ledger.orderInstruction(payload, { recipients: [1], directoryVersion });
+  const reader = cluster.openInboxReader(Keyring.open(keyringDirectory), 0n);
+  await clock.advanceTime(2_000);
+  cluster.setAllFaults({ errorCodes: { "*": "REVOKED" } });
+  await clock.advanceTime(2_000);
+  await cluster.waitForResult(readEntries(cluster, reader, 0, 1));
+  const readForever = async () => {
+    for (;;) await reader.readBlock();
+  };
+  await assert.rejects(cluster.waitForResult(readForever()), { code: "REVOKED" });
+});
+
 test("passes a hostile sender's entries, and stops the watermark at an entry whose key is missing", async (context) => {
   const cluster = new FakeCluster(context);
   const keyringDirectory = createTemporaryDirectory(context);

@@ -43,12 +43,16 @@ final class ArchiveQueries {
         return client;
     }
 
-    /** Refuses a revoked reader, unless only the removal of its member has revoked it. */
+    /**
+     * Refuses a revoked reader, unless only the removal of its member has revoked it. A removed member takes REVOKED for the end of its
+     * inbox, so a validator that cannot tell the cause of the revocation gives another error.
+     */
     static void checkInboxAccess(ApiContext context, CallSession session) throws RefusalException {
         if (!context.isRevoked(session)) {
             return;
         }
-        BlockHeader removal = context.createInboxLookup(session).removalHeader();
+        InboxLookup inbox = context.createInboxLookup(session);
+        BlockHeader removal = inbox.removalHeader();
         if (removal == null) {
             throw new RefusalException(session.createRevokedError());
         }
@@ -59,15 +63,25 @@ final class ArchiveQueries {
         if (!reader.isRevoked() || context.clients().getMinCertifiedEntryCount(readerId) < reader.nextOrdinal()) {
             return;
         }
+        // A block can become visible during the lookup, and the lookup can find a block unreadable.
+        boolean hadLaterBlocks = hasBlocksAfter(context, removal);
         long position = context.archive().findPositionByOrdinal(readerId, reader.nextOrdinal() - 1);
-        if (position == BlockArchive.NOT_FOUND
-                && context.archive().findMissingHeight(removal.height() + 1)
-                        <= context.getStatus().core().certifiedHeight()) {
-            throw new RefusalException(ArchiveMiss.createMissingError(context.archive(), "the reader's revocation"));
+        if (position == BlockArchive.NOT_FOUND) {
+            RefusalException.throwIfPresent(inbox.findPrunedError(Long.MAX_VALUE));
+            if (!hadLaterBlocks || !hasBlocksAfter(context, removal)) {
+                throw new RefusalException(
+                        ArchiveMiss.createMissingError(context.archive(), "the reader's revocation"));
+            }
         }
         if (position < removal.getEndPosition()) {
             throw new RefusalException(session.createRevokedError());
         }
+    }
+
+    /** Whether at least one block follows header, and all certified ones are stored. The status lags behind the registry. */
+    private static boolean hasBlocksAfter(ApiContext context, BlockHeader header) {
+        return context.archive().findMissingHeight(header.height() + 1)
+                > Math.max(header.height() + 1, context.getStatus().core().certifiedHeight());
     }
 
     static GatewayRegistration readRegistration(ApiContext context, Caller caller, Digest clientId)

@@ -62,7 +62,11 @@ final class InboxStream extends ReaderStream<InboxChunk> {
         }
         InboxLookup inbox = context.createInboxLookup(responses.getSession());
         if (inbox.isBeyondEnd(newest, nextOrdinal)) {
-            if (inbox.isFinal(newest)) {
+            if (inbox.isFinal(newest) && hasSentChunk) {
+                // After an error, grpc-js would discard the unread chunks, and the reader's other ranges may be
+                // incomplete.
+                responses.completeCall();
+            } else if (inbox.isFinal(newest)) {
                 throw new RefusalException(
                         ErrorCode.REVOKED,
                         "memberIndex=" + getMemberIndex() + " is removed, and its inbox has no entry from ordinal="

@@ -128,6 +128,9 @@ final class ApiFixture implements AutoCloseable {
     volatile CoreStatus.Phase phase = CoreStatus.Phase.ACTIVE;
     volatile long millisSinceCheckpoint;
     volatile long lagBlockCount;
+    /** The core publishes its status after it has updated the registry. */
+    volatile long statusLagBlockCount;
+
     private final long undecidedRoundCount;
     volatile boolean isDiskNearlyFull;
     volatile boolean isDiskFull;
@@ -286,7 +289,7 @@ final class ApiFixture implements AutoCloseable {
     }
 
     private ServiceStatus getStatus() {
-        long height = ledger.height;
+        long height = ledger.height - statusLagBlockCount;
         CoreStatus core = new CoreStatus(
                 phase,
                 height + undecidedRoundCount,

@@ -24,6 +24,7 @@ import org.nauset.protocol.block.InboxSlice;
 import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.DirectoryPage;
@@ -180,7 +181,9 @@ final class InboxStreamTest {
 
         var stream = readInbox(stub, 0);
         expectSlice(stream, 1, last);
-        assertThat(stream.waitForError().getMessage())
+        // grpc-js discards a call's unread messages at an error, so only a call without messages gets the error.
+        assertThat(stream.waitForResult()).isEmpty();
+        assertThat(readInbox(stub, 3).waitForError().getMessage())
                 .isEqualTo("memberIndex=1 is removed, and its inbox has no entry from ordinal=3 on");
         InboxProof proof =
                 InboxMessages.decodeProof(requestHead(stub, 0).takeResponse().getHead(), 1);
@@ -193,6 +196,33 @@ final class InboxStreamTest {
                         requestHead(fixture.connectAs(stolen), 0).waitForError()))
                 .extracting(ApiError::getCode)
                 .containsOnly(ErrorCode.REVOKED);
+    }
+
+    /** REVOKED from f + 1 validators tells the reader that it has read the whole inbox. */
+    @Test
+    void reportsTheDeletedInboxOfARemovedMemberAsPruned() throws Exception {
+        TestCaller reader = enrolReader(1, 0);
+        appendBlock(3, 1);
+        fixture.startEpoch(change -> change.removeMember(1).putMember(SampleChange.createMember(4)));
+        fixture.revokeClient(reader);
+        fixture.ledger.deleteBlocksBelow(appendBlock(1, 0));
+
+        NausetStub stub = fixture.connectAs(reader);
+
+        assertThat(readInbox(stub, 0).waitForError().getCode()).isEqualTo(ErrorCode.PRUNED);
+        assertThat(requestHead(stub, 0).waitForError().getCode()).isEqualTo(ErrorCode.PRUNED);
+    }
+
+    @Test
+    void doesNotEndTheInboxOfARemovedMemberBeforeTheRevocationIsIndexed() throws Exception {
+        TestCaller reader = enrolReader(1, 0);
+        appendBlock(3, 1);
+        fixture.startEpoch(change -> change.removeMember(1).putMember(SampleChange.createMember(4)));
+        fixture.statusLagBlockCount = 1;
+        fixture.ledger.applyBlock(EntryKind.REVOCATION, List.of(reader.getId()), 1, 0);
+
+        assertThat(readInbox(fixture.connectAs(reader), 0).waitForError().getCode())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.nauset.consensus.creation.AncestorEnvelopes;
 import org.nauset.consensus.creation.LoadEstimator;
 import org.nauset.consensus.creation.OwnEnvelopes;
 import org.nauset.consensus.creation.ParentSelector;
+import org.nauset.consensus.creation.PayloadPipeline;
 import org.nauset.consensus.creation.UnitClock;
 import org.nauset.consensus.creation.UnitCreator;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -52,6 +53,9 @@ import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.Ping;
+import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.PipelinedPayload;
+import org.nauset.consensus.message.PipelinedUnitDecoder;
 import org.nauset.consensus.message.Pong;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
@@ -132,6 +136,8 @@ public final class ConsensusCore implements EpochCore {
     private final AncestorEnvelopes ancestors;
     private final ForwardingHandler forwarding;
     private final OwnEnvelopes ownEnvelopes;
+    private final PayloadPipeline pipeline;
+    private final PipelinedUnitDecoder pipelinedUnits;
     private final UnitClock unitClock;
     private final UnitCreator creator;
     private final PeerHeights peerHeights;
@@ -197,6 +203,8 @@ public final class ConsensusCore implements EpochCore {
                 new AncestorEnvelopes(validatorCount, graph, state.getLedger().getRegistry(), this::isFaulty);
         forwarding = new ForwardingHandler(context, state.getLedger().getRegistry(), new ForwardingCallbacks());
         ownEnvelopes = new OwnEnvelopes(forwarding, ancestors);
+        pipeline = new PayloadPipeline(context, forwarding);
+        pipelinedUnits = new PipelinedUnitDecoder(validatorCount);
         unitClock = new UnitClock(context, graph, state.getHistory());
         creator = new UnitCreator(
                 context,
@@ -207,6 +215,7 @@ public final class ConsensusCore implements EpochCore {
                 signing,
                 witness,
                 ownEnvelopes,
+                pipeline,
                 () -> recordSource.apply(state.getChange()),
                 unitClock,
                 load,
@@ -256,6 +265,7 @@ public final class ConsensusCore implements EpochCore {
         statusExchange.handlePeerConnected(peer);
         acknowledgements.handlePeerConnected(peer);
         forwarding.handlePeerConnected(peer);
+        pipeline.handlePeerConnected(peer);
         recovery.handlePeerConnected(peer);
         historyReports.handlePeerConnected(peer);
         maintenance.handlePeerConnected(peer);
@@ -268,13 +278,12 @@ public final class ConsensusCore implements EpochCore {
             return;
         }
         switch (verified.getMessage()) {
-            case UnitMessage message -> {
-                recovery.observeHeader(message.unit().signedHeader());
-                // A lost disk may have used up this validator's alerts, so it must know the forkers before it admits a
-                // unit.
-                if (signing.isConfirmed(Long.MAX_VALUE) || forks.hasLearnedForkers()) {
-                    boolean isNew = admission.receiveUnit(peer, verified.getUnit(), message.strongParentDigests());
-                    fetcher.observeUnit(peer, message, isNew);
+            case UnitMessage message -> receiveUnit(peer, message, verified.getUnit());
+            case PipelinedPayload _ -> pipelinedUnits.recordPayload(peer, verified.getPayload());
+            case PipelinedHeader(SignedHeader header) -> {
+                VerifiedUnit unit = pipelinedUnits.completeUnit(peer, header);
+                if (unit != null) {
+                    receiveUnit(peer, new UnitMessage(List.of(), unit.unit()), unit);
                 }
             }
             case FetchRequest request -> fetchServer.handleRequest(peer, request);
@@ -331,6 +340,7 @@ public final class ConsensusCore implements EpochCore {
         deadlineMillis = Math.min(deadlineMillis, admission.retryDeferredUnits());
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());
         deadlineMillis = Math.min(deadlineMillis, acknowledgements.runStep());
+        deadlineMillis = Math.min(deadlineMillis, pipeline.sendPayloadIfDue());
         if (canCreateUnit()) {
             deadlineMillis = Math.min(
                     deadlineMillis,
@@ -427,6 +437,16 @@ public final class ConsensusCore implements EpochCore {
                 creator.copyWaitMillis());
     }
 
+    private void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit) {
+        recovery.observeHeader(message.unit().signedHeader());
+        // A lost disk may have used up this validator's alerts, so it must know the forkers before it admits a
+        // unit.
+        if (signing.isConfirmed(Long.MAX_VALUE) || forks.hasLearnedForkers()) {
+            boolean isNew = admission.receiveUnit(peer, unit, message.strongParentDigests());
+            fetcher.observeUnit(peer, message, isNew);
+        }
+    }
+
     /** Rounds wait for verification, and for checkpoints, which bounds the DAG when either stalls. */
     private boolean canCreateUnit() {
         // While deciding pauses for checkpoints, the quorum round is about the height that it would have reached.
@@ -470,7 +490,6 @@ public final class ConsensusCore implements EpochCore {
 
     private void admitOwnUnit(VerifiedUnit unit, List<Digest> strongParentDigests, long location) {
         recovery.observeHeader(unit.unit().signedHeader());
-        forwarding.handleOwnUnit(unit.unit());
         admission.admitOwnUnit(unit, strongParentDigests, location);
         maintenance.handleOwnUnit();
     }

@@ -267,6 +267,7 @@ final class TimedRun {
                         "block_requests",
                         "forwarded_bytes",
                         "proxied_bytes",
+                        "pipelined_units",
                         "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         summary.put("measured_coin_decisions", measuredCoinCount);

@@ -54,6 +54,7 @@ class SeededRunTest {
                         "power_losses",
                         "marked_rollbacks",
                         "requeued_envelopes",
+                        "pipelined_units",
                         "conflicting_envelopes",
                         "gateways_with_hostile_first_links",
                         "gateway_conflict",

@@ -48,7 +48,11 @@ public final class OwnEnvelopes {
         return omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT;
     }
 
-    /** Returns the envelopes of the next unit. */
+    boolean hasOmittedEnvelopes() {
+        return omittedEnvelopeCount > 0;
+    }
+
+    /** Returns the envelopes of the next unit, or of a later one if the {@link PayloadPipeline} stages them. */
     List<Envelope> takeEnvelopes(
             long round,
             List<UnitReference> strongParents,

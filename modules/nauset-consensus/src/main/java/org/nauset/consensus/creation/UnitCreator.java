@@ -32,7 +32,6 @@ import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
-import org.nauset.protocol.unit.UnitPayloadBuilder;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Paces, signs, logs and broadcasts this validator's units. */
@@ -79,6 +78,7 @@ public final class UnitCreator {
     private final SigningState signing;
     private final SigningWitness witness;
     private final OwnEnvelopes ownEnvelopes;
+    private final PayloadPipeline pipeline;
     private final Supplier<@Nullable ControlRecord> records;
     private final UnitClock unitClock;
     private final LoadEstimator load;
@@ -102,6 +102,7 @@ public final class UnitCreator {
             SigningState signing,
             SigningWitness witness,
             OwnEnvelopes ownEnvelopes,
+            PayloadPipeline pipeline,
             Supplier<@Nullable ControlRecord> records,
             UnitClock unitClock,
             LoadEstimator load,
@@ -114,6 +115,7 @@ public final class UnitCreator {
         this.signing = signing;
         this.witness = witness;
         this.ownEnvelopes = ownEnvelopes;
+        this.pipeline = pipeline;
         this.records = records;
         this.load = load;
         this.listener = listener;
@@ -135,6 +137,10 @@ public final class UnitCreator {
         if (isSyncing || quorumRound < lastRound || isBehindCheckpoint) {
             boolean hasAdmittedQuorum = graph.getQuorumRound() >= lastRound && !isBehindCheckpoint;
             waits.recordWait(isSyncing ? RoundWait.SYNC : hasAdmittedQuorum ? RoundWait.PARENTS : RoundWait.UNITS);
+            return Long.MAX_VALUE;
+        }
+        if (pipeline.isSending()) {
+            waits.recordWait(RoundWait.UPLINK);
             return Long.MAX_VALUE;
         }
         long dueMillis = computeDueMillis(uncertifiedCount, uncheckedCount);
@@ -202,6 +208,7 @@ public final class UnitCreator {
     /** An idle validator still follows a peer into a new round, so that a quorum is ready when work arrives. */
     private boolean isIdle() {
         return ownEnvelopes.isQueueEmpty()
+                && pipeline.isEmpty()
                 && !graph.hasUnorderedPayload()
                 && graph.getHighestRound() <= signing.getLastRound();
     }
@@ -228,14 +235,14 @@ public final class UnitCreator {
         boolean isLimited = (windows.isOwnWindowFull() || ownEnvelopes.mustHoldOmittedEnvelopes())
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         boolean isHolding = isLimited || record != null || nonceRoot != null || needsClock;
-        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(round, strongParents, weakParents, time, isHolding);
-        UnitPayloadBuilder content = new UnitPayloadBuilder(context.cluster().getParameters());
-        if (!envelopes.stream().allMatch(content::addEnvelope)) {
-            throw new IllegalStateException("envelopeCount=" + envelopes.size() + " exceeds the limits of one unit");
-        }
         Committee committee = context.cluster().getCommittee();
-        List<Bytes> frames =
-                nonceRoot == null ? content.encodeFrames() : List.of(UnitPayload.encodeNonceFrame(nonceRoot));
+        boolean mayStage = mayStageEnvelopes(time);
+        List<Envelope> envelopes = ownEnvelopes.takeEnvelopes(
+                round, strongParents, weakParents, time, isHolding || !pipeline.acceptsContent(mayStage));
+        UnitContent content = isHolding
+                ? UnitContent.EMPTY
+                : pipeline.exchangeContent(UnitContent.mergeEnvelopes(envelopes, committee.parameters()), mayStage);
+        List<Bytes> frames = nonceRoot == null ? content.frames() : List.of(UnitPayload.encodeNonceFrame(nonceRoot));
         Bytes payload = UnitPayload.encode(committee, time.timestampMillis(), time.clockMillis(), record, frames);
         ParsedPayload parsedPayload = ParsedPayload.parse(payload, committee);
         UnitHeader header = new UnitHeader(
@@ -260,7 +267,7 @@ public final class UnitCreator {
         };
         if (key.isRemote()) {
             UnitReference reference = header.computeReference();
-            ownEnvelopes.addUnit(reference, envelopes, content.getEnvelopeIndexes());
+            ownEnvelopes.addUnit(reference, content.envelopes(), content.frameIndexes());
             remoteRound = round;
             waits.recordWait(RoundWait.SIGNATURE);
             unsignedUnit = new UnsignedUnit(
@@ -269,9 +276,20 @@ public final class UnitCreator {
                     publisher);
         } else {
             SignedHeader signedHeader = SignedHeader.sign(signingContext, key, header);
-            ownEnvelopes.addUnit(signedHeader.getReference(), envelopes, content.getEnvelopeIndexes());
+            ownEnvelopes.addUnit(signedHeader.getReference(), content.envelopes(), content.frameIndexes());
             publisher.accept(signedHeader);
         }
+    }
+
+    /**
+     * Every peer must know the messages, and the next unit will probably have this one's clock lead, which a pipelined payload lacks.
+     * Omitted envelopes must be counted when they enter a unit.
+     */
+    private boolean mayStageEnvelopes(UnitTime time) {
+        return context.cluster().getCommittee().getRules().hasUnitClockField()
+                && time.clockMillis() == time.timestampMillis()
+                && !ownEnvelopes.hasOmittedEnvelopes()
+                && !context.ports().parentOverride().ignoresAcknowledgements();
     }
 
     /** A recovery may have begun or ended while the key signed, so the permission and the fence are checked again. */
@@ -312,7 +330,7 @@ public final class UnitCreator {
                     new SigningWitness.SignedRound(context.cluster().getEpoch().getNumber(), round));
             isSyncing = false;
             broadcastMillis = context.getNowMillis();
-            context.outbox().broadcast(new UnitMessage(List.of(), unit));
+            pipeline.broadcastUnit(unit);
             listener.handleDurableUnit(
                     new VerifiedUnit(unit, parsedPayload.getEnvelopes()), strongParentDigests, location);
         });

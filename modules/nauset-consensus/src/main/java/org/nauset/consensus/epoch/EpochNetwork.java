@@ -49,6 +49,13 @@ public final class EpochNetwork implements PeerNetwork {
     }
 
     @Override
+    public void multicast(BitSet peerIndexes, PeerMessage message) {
+        BitSet recipients = new BitSet();
+        peerIndexes.stream().forEach(peerIndex -> recipients.set(memberIndexes[peerIndex]));
+        network.multicast(recipients, message, createFrame(message, message.encode()));
+    }
+
+    @Override
     public PeerVersion getPeerVersion(int peerIndex) {
         return network.getPeerVersion(memberIndexes[peerIndex]);
     }

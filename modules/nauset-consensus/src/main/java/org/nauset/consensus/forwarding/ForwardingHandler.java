@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.creation.PayloadPipeline;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
@@ -21,7 +22,6 @@ import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.UnitAncestry;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
-import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitPayloadBuilder;
 
@@ -30,7 +30,7 @@ import org.nauset.protocol.unit.UnitPayloadBuilder;
  * the uplink to proxies, and adds those that peers have sent. No vote, decision or block reads this package. See
  * docs/protocol.md#forwarding and journal/forwarding.md.
  */
-public final class ForwardingHandler extends ForwardingEnvelopeQueue {
+public final class ForwardingHandler extends ForwardingEnvelopeQueue implements PayloadPipeline.Uplink {
     /** A validator that neither forwards nor acts as a proxy probes this rarely. */
     static final long MAX_PROBE_INTERVAL_MILLIS = 1000;
 
@@ -124,16 +124,30 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
         }
     }
 
-    /** Call right after the broadcast of an own unit, so that probes and replies share its packets. */
-    public void handleOwnUnit(Unit unit) {
-        openLists.recordOwnRound(unit.getHeader().round());
+    @Override
+    public double estimateTransmissionMillis(int payloadBytes) {
+        return Math.min(computeMaxTransmissionMillis(payloadBytes), reports.getMaxExtrapolatedMillis());
+    }
+
+    @Override
+    public boolean isProbeDue(int payloadBytes) {
+        return context.getNowMillis() >= nextProbeMillis
+                || needsCurrentEstimate()
+                || computeMaxTransmissionMillis(payloadBytes) >= PeerReports.MIN_SIGNIFICANT_DRAIN_MILLIS;
+    }
+
+    @Override
+    public UplinkProbe createProbe(int payloadBytes) {
+        nextProbeMillis = context.getNowMillis() + MAX_PROBE_INTERVAL_MILLIS;
+        long unitBytes = (long) UNIT_OVERHEAD_BYTES + payloadBytes;
+        return new UplinkProbe(context.getNowMillis(), unitBytes * budget.getRecipientCount() + unitForwardedBytes);
+    }
+
+    /** Replies to probes share the unit's packets. */
+    @Override
+    public void handleOwnUnit(long round, List<Envelope> stagedEnvelopes) {
+        openLists.recordOwnRound(round, stagedEnvelopes);
         PeerNetwork network = context.ports().network();
-        long nowMillis = context.getNowMillis();
-        if (nowMillis >= nextProbeMillis || needsCurrentEstimate()) {
-            nextProbeMillis = nowMillis + MAX_PROBE_INTERVAL_MILLIS;
-            long unitBytes = (long) UNIT_OVERHEAD_BYTES + unit.payload().getLength();
-            network.broadcast(new UplinkProbe(nowMillis, unitBytes * budget.getRecipientCount() + unitForwardedBytes));
-        }
         probingPeers.stream()
                 .forEach(peer -> network.send(
                         peer,
@@ -272,6 +286,12 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue {
                     : UnitPayload.getFramedBytes(envelope);
         }
         return sizeBytes;
+    }
+
+    /** The estimate of the uplink may be only a lower bound. Returns 0 before the first one. */
+    private double computeMaxTransmissionMillis(int payloadBytes) {
+        long bytesPerSecond = reports.getUplinkBytesPerSecond();
+        return bytesPerSecond == 0 ? 0 : 1000.0 * payloadBytes * budget.getRecipientCount() / bytesPerSecond;
     }
 
     private boolean needsCurrentEstimate() {

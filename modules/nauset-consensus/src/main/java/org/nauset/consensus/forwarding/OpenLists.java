@@ -58,9 +58,13 @@ final class OpenLists {
         return timeoutCount;
     }
 
-    void recordOwnRound(long round) {
-        if (!lists.isEmpty()) {
-            lists.getLast().round = Math.min(lists.getLast().round, round);
+    /** @param stagedEnvelopes the content of a later unit, or empty */
+    @SuppressWarnings("ReferenceEquality") // EnvelopeQueue identifies a unit's envelopes by the list object.
+    void recordOwnRound(long round, List<Envelope> stagedEnvelopes) {
+        for (TakenList list : lists) {
+            if (list.unitEnvelopes != stagedEnvelopes) {
+                list.round = Math.min(list.round, round);
+            }
         }
     }
 

@@ -12,8 +12,10 @@ final class PeerReports {
     private static final long LIFETIME_MILLIS = 2 * ForwardingHandler.MAX_PROBE_INTERVAL_MILLIS + 500;
 
     /** A shorter drain time may be jitter. The estimate is then only a lower bound. */
-    private static final long MIN_SIGNIFICANT_DRAIN_MILLIS = 12;
+    static final long MIN_SIGNIFICANT_DRAIN_MILLIS = 12;
 
+    /** Jitter makes the estimate from small units far too low for large ones. */
+    private static final double MAX_EXTRAPOLATION_FACTOR = 8;
     /** No cluster runs on less. A lower estimate comes from a changed route or a suspended host, and would forward single envelopes. */
     private static final long MIN_BYTES_PER_SECOND = 250_000;
 
@@ -72,6 +74,14 @@ final class PeerReports {
     /** False if the uplink may be much wider than {@link #getUplinkBytesPerSecond}. */
     boolean isUplinkKnown() {
         return configuredBytesPerSecond > 0 || drainMillis >= MIN_SIGNIFICANT_DRAIN_MILLIS;
+    }
+
+    /** The longest transmission time that the measurements support; 0 unless the uplink is known. */
+    double getMaxExtrapolatedMillis() {
+        if (configuredBytesPerSecond > 0) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return isUplinkKnown() ? MAX_EXTRAPOLATION_FACTOR * drainMillis : 0;
     }
 
     /** It is at most what a third of the peers allow, so that a liar attracts no more envelopes than an honest proxy. */

@@ -1,5 +1,6 @@
 package org.nauset.consensus.message;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +40,12 @@ public final class MessageVerifier {
             }
             case ForwardedEnvelopes forwarded -> {
                 return new VerifiedMessage(
-                        message, null, forwarded.decodeEnvelopes(cluster.getCommittee()), content.epoch(), null);
+                        message, null, null, forwarded.decodeEnvelopes(cluster.getCommittee()), content.epoch(), null);
             }
+            case PipelinedPayload(Bytes payload) -> {
+                return new VerifiedMessage(message, null, verifyPayload(payload), List.of(), content.epoch(), null);
+            }
+            case PipelinedHeader(SignedHeader header) -> verifyHeader(header);
             case FetchRequest request -> {
                 checkIndex(request.anchor().creator());
                 int validatorCount = cluster.getValidatorCount();
@@ -67,8 +72,8 @@ public final class MessageVerifier {
     private VerifiedUnit verifyUnit(UnitMessage message) {
         Unit unit = message.unit();
         verifyHeader(unit.signedHeader());
-        ParsedPayload payload = ParsedPayload.parse(unit.payload(), cluster.getCommittee());
-        if (!payload.computeDigest().equals(unit.getHeader().payloadDigest())) {
+        VerifiedPayload payload = verifyPayload(unit.payload());
+        if (!payload.digest().equals(unit.getHeader().payloadDigest())) {
             throw new MalformedException("payload of unit=" + unit.getReference() + " differs from its digest");
         }
         if (!message.strongParentDigests().isEmpty()
@@ -76,7 +81,12 @@ public final class MessageVerifier {
             throw new MalformedException(
                     "parent list of unit=" + unit.getReference() + " differs from its control hash");
         }
-        return new VerifiedUnit(unit, payload.getEnvelopes());
+        return new VerifiedUnit(unit, payload.envelopes());
+    }
+
+    private VerifiedPayload verifyPayload(Bytes encoded) {
+        ParsedPayload payload = ParsedPayload.parse(encoded, cluster.getCommittee());
+        return new VerifiedPayload(encoded, payload.computeDigest(), payload.getEnvelopes());
     }
 
     private void verifyHeader(SignedHeader signedHeader) {

@@ -36,7 +36,9 @@ public sealed interface PeerMessage
                 RelaySubscription,
                 UplinkProbe,
                 ForwardingAllowance,
-                ForwardedEnvelopes {
+                ForwardedEnvelopes,
+                PipelinedPayload,
+                PipelinedHeader {
     /** Holds a maximal unit, or a synchronization reply of SYNC_REPLY_BYTES plus one batch and one entry. */
     int MAX_FRAME_BYTES = 16 << 20;
 
@@ -83,7 +85,9 @@ public sealed interface PeerMessage
         UPLINK_PROBE(UplinkProbe::read, false, PeerVersion.V4),
         FORWARDING_ALLOWANCE(ForwardingAllowance::read, false, PeerVersion.V4),
         FORWARDED_ENVELOPES(ForwardedEnvelopes::read, false, PeerVersion.V4),
-        HINTED_CHECKPOINT_SHARE(CheckpointShare::readWithHint, false, PeerVersion.V4);
+        HINTED_CHECKPOINT_SHARE(CheckpointShare::readWithHint, false, PeerVersion.V4),
+        PIPELINED_PAYLOAD(PipelinedPayload::read, false, PeerVersion.V4),
+        PIPELINED_HEADER(PipelinedHeader::read, false, PeerVersion.V4);
 
         private static final Type[] BY_CODE = values();
 

@@ -10,23 +10,26 @@ import org.nauset.protocol.envelope.Envelope;
 public final class VerifiedMessage {
     private final PeerMessage message;
     private final @Nullable VerifiedUnit unit;
+    private final @Nullable VerifiedPayload payload;
     private final List<Envelope> envelopes;
     private final int epoch;
     private final @Nullable Bytes uncheckedFrame;
 
     VerifiedMessage(PeerMessage message, @Nullable VerifiedUnit unit, int epoch, @Nullable Bytes uncheckedFrame) {
-        this(message, unit, List.of(), epoch, uncheckedFrame);
+        this(message, unit, null, List.of(), epoch, uncheckedFrame);
     }
 
     VerifiedMessage(
             PeerMessage message,
             @Nullable VerifiedUnit unit,
+            @Nullable VerifiedPayload payload,
             List<Envelope> envelopes,
             int epoch,
             @Nullable Bytes uncheckedFrame) {
         this.envelopes = envelopes;
         this.message = message;
         this.unit = unit;
+        this.payload = payload;
         this.epoch = epoch;
         this.uncheckedFrame = uncheckedFrame;
     }
@@ -38,6 +41,11 @@ public final class VerifiedMessage {
     /** Only for a {@link UnitMessage}. */
     public VerifiedUnit getUnit() {
         return Objects.requireNonNull(unit);
+    }
+
+    /** Only for a {@link PipelinedPayload}. */
+    public VerifiedPayload getPayload() {
+        return Objects.requireNonNull(payload);
     }
 
     /** Only for {@link ForwardedEnvelopes}. Their signatures are unchecked. */

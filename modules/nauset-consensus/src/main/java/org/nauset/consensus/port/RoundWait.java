@@ -17,5 +17,7 @@ public enum RoundWait {
     /** The signature of a remote validator key. */
     SIGNATURE,
     /** The fsync of the previous own unit. */
-    SYNC
+    SYNC,
+    /** The paced copies of the next unit's payload have not all left. */
+    UPLINK
 }

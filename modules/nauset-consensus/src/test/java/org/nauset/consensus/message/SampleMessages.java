@@ -73,6 +73,8 @@ public final class SampleMessages {
             case UPLINK_PROBE -> new UplinkProbe(random.nextLong(), samples.createCounter());
             case FORWARDING_ALLOWANCE ->
                 new ForwardingAllowance(samples.createCounter(), samples.createCounter(), samples.createCounter());
+            case PIPELINED_PAYLOAD -> new PipelinedPayload(samples.createUnit().payload());
+            case PIPELINED_HEADER -> new PipelinedHeader(samples.createUnit().signedHeader());
             case FORWARDED_ENVELOPES ->
                 new ForwardedEnvelopes(samples.createList(
                         0,

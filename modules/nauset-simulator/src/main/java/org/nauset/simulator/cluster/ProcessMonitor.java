@@ -11,6 +11,8 @@ import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
+import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
@@ -49,6 +51,7 @@ final class ProcessMonitor {
 
     private long maxRetainedUnitCount;
     private @Nullable CoreStatus status;
+    private Bytes pipelinedPayload = Bytes.EMPTY;
     private long replayedOwnRound;
     private long reportedHeight;
 
@@ -82,6 +85,7 @@ final class ProcessMonitor {
                                 unit.getReference(),
                                 unit.getHeader().strongParentCreators(),
                                 unit.getHeader().weakParents());
+            case PipelinedPayload(Bytes payload) -> "PIPELINED_PAYLOAD bytes=" + payload.getLength();
             case BlockReply reply ->
                 "BLOCK_REPLY heights="
                         + reply.parts().stream()
@@ -258,6 +262,11 @@ final class ProcessMonitor {
                     checkers.blockTime()
                             .recordUnit(unitMessage.unit(), validator.getSkewEndMicros(), this::countCorrectPeers);
                 }
+            }
+            case PipelinedPayload(Bytes payload) -> pipelinedPayload = payload;
+            case PipelinedHeader(SignedHeader header) -> {
+                context.coverage().incrementCount("pipelined_units");
+                checkSentMessage(new UnitMessage(List.of(), new Unit(header, pipelinedPayload)));
             }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share ->

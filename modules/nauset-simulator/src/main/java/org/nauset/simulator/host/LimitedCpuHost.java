@@ -16,6 +16,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
@@ -148,6 +150,8 @@ public final class LimitedCpuHost implements Host {
                                         + (long) Digest.SIZE_BYTES
                                                 * unit.strongParentDigests().size())
                                 / BYTES_PER_MICROSECOND;
+            case PipelinedPayload pipelined -> pipelined.payload().getLength() / BYTES_PER_MICROSECOND;
+            case PipelinedHeader _ -> CostMeter.ED25519_MICROS;
             case ForkProofMessage _ -> 2 * CostMeter.ED25519_MICROS;
             default -> 0;
         };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,6 +21,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreSettings;
@@ -51,6 +54,7 @@ import org.nauset.storage.StoreSettings;
 
 /** A simulated cluster, with all of the simulator's invariant checks, in which the test schedules every fault. */
 final class ScriptedCluster {
+    /** @param message a pipelined header appears as the whole {@link UnitMessage}, so that scripts treat all units alike */
     record Delivery(int sender, int recipient, PeerMessage message) {}
 
     private record RoundLimit(LongSupplier maxRound, boolean ignoresAcknowledgements) implements ParentOverride {
@@ -366,10 +370,18 @@ final class ScriptedCluster {
 
     private void interceptInput(int index) {
         SimulatedProcess process = getProcess(index);
+        Map<Integer, Bytes> pipelinedPayloads = new HashMap<>();
         simulation.getNetwork().attachEndpoint(index, new NetworkEndpoint() {
             @Override
             public void handleMessage(int peerIndex, VerifiedMessage verified) {
-                Delivery delivery = new Delivery(peerIndex, index, verified.getMessage());
+                PeerMessage message = verified.getMessage();
+                if (message instanceof PipelinedPayload(Bytes payload)) {
+                    pipelinedPayloads.put(peerIndex, payload);
+                } else if (message instanceof PipelinedHeader(SignedHeader header)) {
+                    message = new UnitMessage(
+                            List.of(), new Unit(header, pipelinedPayloads.getOrDefault(peerIndex, Bytes.EMPTY)));
+                }
+                Delivery delivery = new Delivery(peerIndex, index, message);
                 if (dropFilter.test(delivery)) {
                     return;
                 }

@@ -109,7 +109,7 @@ public final class ConsensusMetrics {
                     "round_wait_seconds",
                     "Time in this epoch for which the next own unit has waited: for a quorum of units, linkable"
                             + " parents, the round interval, signature checks, checkpoints, a pause at a limit, an HSM's"
-                            + " signature or its predecessor's sync.",
+                            + " signature, its predecessor's sync or the uplink.",
                     () -> status.get().core().roundWaitMillis().getOrDefault(reason, 0L) / 1000.0,
                     "reason",
                     reason.name().toLowerCase(Locale.ROOT));

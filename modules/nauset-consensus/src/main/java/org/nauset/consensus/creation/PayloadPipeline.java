@@ -1,0 +1,165 @@
+package org.nauset.consensus.creation;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.PipelinedPayload;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.UplinkProbe;
+import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitPayload;
+
+/**
+ * Broadcasts own units. If their copies take long to leave the uplink, it sends each payload one round before its header. The uplink
+ * then works while the previous units propagate, so a round takes the longer of those two times and not their sum. See
+ * docs/protocol.md#pipelined-payloads and journal/pipelined-payloads.md.
+ */
+public final class PayloadPipeline {
+    /** Pipelining adds a round to an envelope's latency, and saves this time in each of about five. */
+    private static final double MIN_TRANSMISSION_MILLIS = 24;
+    /** Pipelining makes rounds faster and payloads smaller, so it continues down to this part of that time. */
+    private static final double CONTINUATION_FRACTION = 0.4;
+    /** It ends after this time without such a payload. */
+    private static final long HOLD_MILLIS = 1000;
+    /** The transport writes the header to every peer in this time. In one flush, it would wait behind the other peers' payloads. */
+    private static final long PAYLOAD_DELAY_MILLIS = 6;
+    /** The uplink's queue takes the copies of this time. */
+    private static final double BURST_MILLIS = 15;
+    /** Pacing lasts at most this part of the estimate and of the previous round, or it would confirm any estimate and keep rounds slow. */
+    private static final double PACING_FRACTION = 0.8;
+
+    private static final double MAX_PACING_MILLIS = 400;
+
+    /** The own uplink. */
+    public interface Uplink {
+        /** How long the copies of a payload take to leave; 0 unless peers have measured a queue. */
+        double estimateTransmissionMillis(int payloadBytes);
+
+        /**
+         * Follows the broadcast of each own unit.
+         *
+         * @param stagedEnvelopes the list that has left the queue and is in no unit yet; empty if there is none
+         */
+        void handleOwnUnit(long round, List<Envelope> stagedEnvelopes);
+
+        /** The probe that follows the copies of a payload, whose broadcast begins now. */
+        UplinkProbe createProbe(int payloadBytes);
+
+        /** False if the broadcast of a whole unit needs no probe. */
+        boolean isProbeDue(int payloadBytes);
+    }
+
+    private final CoreContext context;
+    private final Uplink uplink;
+    /** The content of the next unit that takes envelopes. */
+    private UnitContent staged = UnitContent.EMPTY;
+
+    private boolean isStagedSent;
+    /** The payload that the peers hold, until its header follows. */
+    private @Nullable Bytes sentPayload;
+
+    private long endMillis = Long.MIN_VALUE;
+    private long sendMillis = Long.MAX_VALUE;
+    private long takenMillis;
+    private double takeIntervalMillis;
+    private @Nullable PacedBroadcast broadcast;
+
+    public PayloadPipeline(CoreContext context, Uplink uplink) {
+        this.context = context;
+        this.uplink = uplink;
+        takenMillis = context.getNowMillis();
+    }
+
+    public void handlePeerConnected(int peer) {
+        if (sentPayload != null) {
+            context.ports().network().send(peer, new PipelinedPayload(sentPayload));
+        }
+    }
+
+    /** The next unit waits meanwhile, because its header must follow the payload. */
+    boolean isSending() {
+        return sendMillis != Long.MAX_VALUE;
+    }
+
+    boolean isEmpty() {
+        return staged.envelopes().isEmpty();
+    }
+
+    /** False if the next unit takes the staged content, and nothing may replace that. */
+    boolean acceptsContent(boolean mayStage) {
+        return isEmpty() || (mayStage && context.getNowMillis() < endMillis);
+    }
+
+    /**
+     * Returns the content of the next unit.
+     *
+     * @param taken empty unless {@link #acceptsContent} was true
+     */
+    UnitContent exchangeContent(UnitContent taken, boolean mayStage) {
+        long nowMillis = context.getNowMillis();
+        takeIntervalMillis = (double) (nowMillis - takenMillis);
+        takenMillis = nowMillis;
+        double minMillis = MIN_TRANSMISSION_MILLIS * (nowMillis < endMillis ? CONTINUATION_FRACTION : 1);
+        if (mayStage && uplink.estimateTransmissionMillis(taken.sumFrameBytes()) >= minMillis) {
+            endMillis = nowMillis + HOLD_MILLIS;
+        }
+        if (isEmpty() && !(mayStage && nowMillis < endMillis)) {
+            return taken;
+        }
+        UnitContent previous = staged;
+        staged = taken;
+        isStagedSent = false;
+        return previous;
+    }
+
+    /** Call once unit is durable. */
+    void broadcastUnit(Unit unit) {
+        uplink.handleOwnUnit(unit.getHeader().round(), staged.envelopes());
+        if (!isEmpty() && !isStagedSent) {
+            sendMillis = context.getNowMillis() + PAYLOAD_DELAY_MILLIS;
+        }
+        if (unit.payload().equals(sentPayload)) {
+            sentPayload = null;
+            context.outbox().broadcast(new PipelinedHeader(unit.signedHeader()));
+        } else {
+            context.outbox().broadcast(new UnitMessage(List.of(), unit));
+            if (uplink.isProbeDue(unit.payload().getLength())) {
+                context.outbox().broadcast(uplink.createProbe(unit.payload().getLength()));
+            }
+        }
+    }
+
+    /** Returns when to call it again. */
+    public long sendPayloadIfDue() {
+        long nowMillis = context.getNowMillis();
+        if (nowMillis >= sendMillis) {
+            PacedBroadcast current = broadcast != null ? broadcast : createBroadcast(nowMillis);
+            sendMillis = current.sendDueCopies(context.ports().network(), nowMillis);
+            broadcast = isSending() ? current : null;
+        }
+        return sendMillis;
+    }
+
+    private PacedBroadcast createBroadcast(long nowMillis) {
+        Bytes payload = UnitPayload.encode(context.cluster().getCommittee(), 0, 0, null, staged.frames());
+        sentPayload = payload;
+        isStagedSent = true;
+        PeerNetwork network = context.ports().network();
+        // Creators begin with different peers, which spreads the copies over the downlinks too.
+        int[] peers = IntStream.range(1, context.getValidatorCount())
+                .map(offset -> (context.getOwnIndex() + offset) % context.getValidatorCount())
+                .filter(peer -> network.getSendCapacityBytes(peer) > 0)
+                .toArray();
+        double excessMillis = uplink.estimateTransmissionMillis(payload.getLength()) - BURST_MILLIS;
+        return new PacedBroadcast(
+                List.of(new PipelinedPayload(payload), uplink.createProbe(payload.getLength())),
+                peers,
+                nowMillis,
+                Math.clamp(PACING_FRACTION * Math.min(excessMillis, takeIntervalMillis), 0, MAX_PACING_MILLIS));
+    }
+}

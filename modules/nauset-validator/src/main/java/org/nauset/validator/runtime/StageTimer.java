@@ -1,10 +1,12 @@
 package org.nauset.validator.runtime;
 
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PipelinedHeader;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
@@ -58,13 +60,24 @@ final class StageTimer extends ForwardingPeerNetwork {
         if (message instanceof CheckpointShare share) {
             shareMillisByHeight.put(share.height(), clock.getMonotonicMillis());
         } else if (message instanceof UnitMessage unitMessage) {
-            UnitHeader header = unitMessage.unit().getHeader();
-            broadcastMillisByRound.put(header.round(), clock.getMonotonicMillis());
-            broadcastMillisByRound.headMap(header.round() - MAX_TRACKED_UNITS).clear();
-            // The wall clock can step backwards.
-            histograms
-                    .unitBroadcast()
-                    .record(Math.max(0, clock.getWallMillis() - header.timestampMillis()), TimeUnit.MILLISECONDS);
+            recordBroadcast(unitMessage.unit().getHeader());
+        } else if (message instanceof PipelinedHeader pipelined) {
+            recordBroadcast(pipelined.header().getHeader());
         }
+    }
+
+    /** The inherited method would copy the frame for each peer. */
+    @Override
+    public void multicast(BitSet peerIndexes, PeerMessage message) {
+        network.multicast(peerIndexes, message);
+    }
+
+    private void recordBroadcast(UnitHeader header) {
+        broadcastMillisByRound.put(header.round(), clock.getMonotonicMillis());
+        broadcastMillisByRound.headMap(header.round() - MAX_TRACKED_UNITS).clear();
+        // The wall clock can step backwards.
+        histograms
+                .unitBroadcast()
+                .record(Math.max(0, clock.getWallMillis() - header.timestampMillis()), TimeUnit.MILLISECONDS);
     }
 }

@@ -17,6 +17,8 @@ import org.nauset.gateway.internal.store.SqliteDatabase;
 public final class JournalSettings {
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofDays(7);
     private static final Duration MAX_KEY_RETENTION = Duration.ofDays(36_500);
+    /** 8 MiB. */
+    private static final int MIN_KEY_CAPACITY = 1 << 22;
 
     final Database.Connector connector;
     final Duration keyRetention;
@@ -58,6 +60,7 @@ public final class JournalSettings {
                         credentials.getClientId(),
                         isInGenesis ? 0 : 1,
                         secret,
-                        new EpochHistory(client::getEpochChain, client.getVerifier())));
+                        new EpochHistory(client::getEpochChain, client.getVerifier()),
+                        MIN_KEY_CAPACITY));
     }
 }

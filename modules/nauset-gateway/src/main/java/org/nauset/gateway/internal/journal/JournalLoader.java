@@ -48,7 +48,10 @@ final class JournalLoader {
         String damage = isHeaderIntact ? checker.getDamage() : "the counters have a wrong checksum";
         JournalTables tables = damage == null
                 ? JournalTables.readTables(
-                        store, checker, header.outcomeTotals().rowCount())
+                        store,
+                        checker,
+                        Math.max(
+                                context.minKeyCapacity(), header.outcomeTotals().rowCount()))
                 : null;
         boolean isPendingSetKnown = true;
         if (tables == null || !tables.hasRecordedReceipts(header) || !tables.hasPendingRows(header)) {
@@ -62,7 +65,7 @@ final class JournalLoader {
             isPendingSetKnown = new CachedTable(store, checker, Table.PENDING)
                     .getScannedTotals()
                     .equals(header.pendingTotals());
-            tables = JournalTables.rebuildTables(store, checker);
+            tables = JournalTables.rebuildTables(store, checker, context.minKeyCapacity());
             checker.clearDamage();
         }
         EarlierEntries earlierEntries = new EarlierEntries(

@@ -19,7 +19,8 @@ record JournalTables(CachedTable pendingRows, OutcomeTable outcomes, CachedTable
     }
 
     /** Removes the damaged rows, and builds new indexes. */
-    static JournalTables rebuildTables(RowStore store, IntegrityChecker checker) throws JournalException {
+    static JournalTables rebuildTables(RowStore store, IntegrityChecker checker, long minKeyCapacity)
+            throws JournalException {
         AtomicLong rowCount = new AtomicLong();
         for (Table table : Table.values()) {
             store.rebuildTable(table, row -> {
@@ -27,7 +28,7 @@ record JournalTables(CachedTable pendingRows, OutcomeTable outcomes, CachedTable
                 return checker.isIntact(table, row);
             });
         }
-        return readTables(store, checker, rowCount.get());
+        return readTables(store, checker, Math.max(minKeyCapacity, rowCount.get()));
     }
 
     /** Whether they hold everything that the receipts before the header's ordinal have added. */

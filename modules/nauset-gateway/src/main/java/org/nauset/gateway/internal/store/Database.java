@@ -23,6 +23,9 @@ public interface Database extends AutoCloseable {
     /** Whether a parameter may be an array. */
     boolean supportsArrays();
 
+    /** Lets the database reclaim their space. */
+    void recordRemovedPendingRows(int rowCount);
+
     /** Whether the database has found its own files damaged. */
     boolean isCorruption(SQLException exception);
 

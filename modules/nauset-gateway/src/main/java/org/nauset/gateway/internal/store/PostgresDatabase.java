@@ -40,6 +40,7 @@ public final class PostgresDatabase implements Database {
     private record LockHolder(Heartbeat heartbeat, OptionalLong height) {}
 
     private final Connection connection;
+    private final PostgresVacuumer vacuumer;
     private final int lockKey;
     /** When each holder's current heartbeat was first seen. */
     private final Map<Heartbeat, Long> firstSeenNanos = new HashMap<>();
@@ -53,7 +54,7 @@ public final class PostgresDatabase implements Database {
         connection = url.connectToPrimary();
         lockKey = (int) (identity.gatewayId().word0() & Integer.MAX_VALUE);
         try {
-            PostgresSession.configureSession(connection, identity);
+            vacuumer = new PostgresVacuumer(url, PostgresSession.configureSession(connection, identity));
             queryValues("SELECT pg_advisory_lock_shared(" + formatHeightKey(UNKNOWN_HEIGHT) + ")");
         } catch (SQLException exception) {
             connection.close();
@@ -80,6 +81,11 @@ public final class PostgresDatabase implements Database {
     @Override
     public boolean supportsArrays() {
         return true;
+    }
+
+    @Override
+    public void recordRemovedPendingRows(int rowCount) {
+        vacuumer.recordDeadRows(rowCount);
     }
 
     /** The class XX has data_corrupted, index_corrupted and the internal errors that damaged pages cause. */

@@ -25,9 +25,9 @@ final class PostgresSession {
 
     /**
      * Selects the schema that the URL names. Without one, it is the schema that holds the gateway's journal, so the default
-     * search_path matters only to a new journal and between copies.
+     * search_path matters only to a new journal and between copies. Returns its quoted name.
      */
-    static void configureSession(Connection connection, JournalIdentity identity) throws SQLException {
+    static String configureSession(Connection connection, JournalIdentity identity) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(SETTINGS);
             List<String> schemas =
@@ -49,6 +49,7 @@ final class PostgresSession {
                                         + " hold journals of this gateway; expected currentSchema=NAME in the URL");
             }
             statement.execute("SET search_path = " + schemas.get(0));
+            return schemas.get(0);
         }
     }
 

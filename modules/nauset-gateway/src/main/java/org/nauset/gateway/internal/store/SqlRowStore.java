@@ -153,6 +153,9 @@ public final class SqlRowStore implements RowStore {
 
     @Override
     public int removeRows(Table table, List<Bytes> keys) throws JournalException {
+        if (table == Table.PENDING) {
+            database.recordRemovedPendingRows(keys.size());
+        }
         return runSql(() -> statements.updateRowsIn("DELETE FROM " + table.sqlName + " WHERE key_digest", keys));
     }
 

@@ -65,6 +65,9 @@ public final class SqliteDatabase implements Database {
     }
 
     @Override
+    public void recordRemovedPendingRows(int rowCount) {}
+
+    @Override
     public boolean isCorruption(SQLException exception) {
         return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code;
     }

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.gateway.internal.port.HeldJournal;
 import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.gateway.internal.port.OutcomeRow;
+import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.store.Database;
 import org.nauset.gateway.internal.store.PostgresDatabase;
 import org.nauset.gateway.internal.store.PostgresDatabases;
@@ -126,6 +127,26 @@ class PostgresJournalTest {
 
         databases.setDefault("a", "search_path = third");
         assertThatThrownBy(() -> retakeJournal(holder)).hasMessageContaining("expected currentSchema=NAME");
+    }
+
+    @Test
+    void busyJournalReclaimsItsRemovedPendingRowsInItsOwnSchema() throws Exception {
+        databases.executeSql("a", "CREATE SCHEMA other");
+        PostgresUrl url = new PostgresUrl(databases.getUrl("a") + "&currentSchema=other");
+        try (SqlJournalPort port = new SqlJournalPort(identity -> new PostgresDatabase(url, identity), CONTEXT);
+                Database observer = new PostgresDatabase(url, CONTEXT.getIdentity())) {
+            List<PendingRow> rows = SampleRows.createPendingRows(20_000);
+            HeldJournal busy = SampleRows.fillJournal(port, List.of(), rows);
+            busy.removePendingRows(
+                    rows.stream().skip(1).map(PendingRow::getKeyDigest).toList());
+            busy.commitChanges(STATE);
+
+            // The count excludes autovacuum.
+            waitUntil(() -> queryValue(observer, "SELECT pg_stat_get_vacuum_count('other.nauset_pending'::regclass)")
+                    .equals("1"));
+            assertThat(queryValue(observer, "SELECT count(*) FROM nauset_pending"))
+                    .isEqualTo("1");
+        }
     }
 
     @Test

@@ -90,12 +90,22 @@ public final class StatementCache {
         return results;
     }
 
-    /** Appends "IN (values)" to sql, and returns the number of changed rows. */
-    <V> int updateRowsIn(String sql, List<V> values) throws SQLException {
+    /** Appends the condition that a column is among keys to sql, and returns the number of changed rows. */
+    int updateRowsIn(String sql, List<Bytes> keys) throws SQLException {
+        int pageLength = database.supportsArrays() ? MAX_ROUND_TRIP_BYTES / ROW_OVERHEAD_BYTES : MAX_LIST_LENGTH;
         int changedCount = 0;
-        for (int start = 0; start < values.size(); start += MAX_LIST_LENGTH) {
-            List<V> page = createPage(values, start, values.get(start));
-            changedCount += updateRows(appendList(sql, page), page.toArray());
+        for (int start = 0; start < keys.size(); start += pageLength) {
+            if (database.supportsArrays()) {
+                Object array = keys.stream()
+                        .skip(start)
+                        .limit(pageLength)
+                        .map(Bytes::toByteArray)
+                        .toArray(byte[][]::new);
+                changedCount += updateRows(sql + " = ANY (?::bytea[])", array);
+            } else {
+                List<Bytes> page = createPage(keys, start, keys.get(start));
+                changedCount += updateRows(appendList(sql, page), page.toArray());
+            }
         }
         return changedCount;
     }

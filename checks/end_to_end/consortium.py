@@ -244,7 +244,7 @@ class Consortium:
         result = self.try_command(f"export --genesis genesis.json {' '.join(sources)}")
         entries: list[Event] = list(map(json.loads, result.stdout.splitlines()))
         self.recorder.add_event("stored_order", source=directory, entries=list_fingerprints(entries), exit_code=result.returncode)
-        if directory != "observer":
+        if "observer" not in directory:
             lines = self.try_command(f"forks list --genesis genesis.json --data-dir {directory}/data").stdout.splitlines()
             self.recorder.add_event("forkers", source=directory, indexes=[json.loads(line)["validator"] for line in lines])
 

@@ -22,13 +22,18 @@ Fault = tuple[str, list[str], AbstractContextManager[None]]
 
 SQLITE_JOURNAL = Path("state/gateway-sqlite/journal.sqlite")
 BURST_THREAD_COUNT = 8
-DURATIONS_SECONDS = 5 * [0.2, 1, 3, 7, 13] + [35]
+DURATIONS_SECONDS = 5 * [0.2, 0.2, 1, 1, 3, 3, 7, 13] + [35]
 
 
 def replace_directory(directory: str, source: str | None) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     if source:
         check_call(["cp", "-a", source, directory])
+
+
+def keep_directory(directory: str) -> None:
+    """Its order and its files are checked at the end, which keeps the outage short."""
+    replace_directory(f"lost/{Path(directory).name}-{time.time_ns()}", directory)
 
 
 def list_directions(sources: list[str], destinations: list[str], is_symmetric: bool) -> list[Direction]:
@@ -55,6 +60,7 @@ class FaultInjector:
         # Validators that may lack data, until they sign again and have fetched their blocks.
         self.recovering_indexes: set[int] = set()
         Path("backups").mkdir()
+        Path("lost").mkdir()
 
     def fork_generator(self) -> random.Random:
         return random.Random(self.generator.random())
@@ -74,7 +80,7 @@ class FaultInjector:
             self.draw_promotion: 2,
         }
         faults = list(planned_faults)
-        for draw_fault in self.generator.choices(list(weights), list(weights.values()), k=self.generator.randint(2, 5)):
+        for draw_fault in self.generator.choices(list(weights), list(weights.values()), k=self.generator.randint(3, 8)):
             fault = draw_fault()
             if set(fault[1]).isdisjoint(reserved_names + [name for _, names, _ in faults for name in names]):
                 faults.append(fault)
@@ -188,8 +194,7 @@ class FaultInjector:
             if action == "backup":
                 replace_directory(backup, f"{directory}/data")
                 return
-            consortium.record_stored_order(directory)
-            consortium.scan_for_plaintext(directory)
+            keep_directory(directory)
             if action == "flip_bit":
                 flip_bit(generator, [file for file in Path(directory, "data").rglob("*") if file.is_file()])
             else:
@@ -287,7 +292,7 @@ class FaultInjector:
             if action == "backup":
                 replace_directory("backups/observer", "observer/data")
             else:
-                self.consortium.record_stored_order("observer")
+                keep_directory("observer")
                 replace_directory("observer/data", "backups/observer" if action == "restore" else None)
 
         return self.create_stop(action, [self.consortium.services["observer"]], "kill", change_files)

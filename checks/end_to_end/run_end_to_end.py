@@ -16,6 +16,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
@@ -200,8 +201,8 @@ class Run:
             )
         consortium.stop_services()
         self.recorder.add_event("end", complete_sources=["observer", *(f"validators/{index}" for index in consortium.archivers)])
-        for directory in holders:
-            consortium.record_stored_order(directory)
+        with ThreadPoolExecutor(2) as executor:
+            list(executor.map(consortium.record_stored_order, [*holders, *map(str, Path("lost").iterdir())]))
         consortium.scan_for_plaintext(".")
 
 

@@ -153,6 +153,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [independent-load](independent-load.md) | Measuring 9,000 independent gateways | Current |
 | [history-checking](history-checking.md) | Checking a run on many hosts by digests | Current |
 | [promise-check](promise-check.md) | A checker that shares no code with the product | Current |
+| [end-to-end-check](end-to-end-check.md) | All services under overlapping faults, and the promises that it checks | Current |
 | [ci-time](ci-time.md) | The duration of continuous integration | Current |
 
 ## Measurements and reviews

@@ -31,6 +31,13 @@ TIMEOUT_SECONDS = 180
 PARTIES = [0, 1, 2]
 JOURNAL_MEMBERS = {"sqlite": 0, "postgresql": 1}
 RETENTION_BYTES = 4 << 20
+# With these, the small load reaches the code for a large one: forwarding, merging, and reads from the log.
+LOWERED_THRESHOLDS: list[tuple[str, object]] = [
+    ("uplink_bytes_per_second", 200_000),
+    ("high_load_threshold_per_second", 50),
+    ("block_cache_bytes", 1 << 20),
+    ("unit_cache_bytes", 1 << 20),
+]
 
 
 def count_tolerated_faults(validator_count: int) -> int:
@@ -146,6 +153,8 @@ class Consortium:
             config_file = f"validators/{index}/validator.toml"
             if self.generator.random() < 0.8:
                 append_settings(config_file, {"retention_bytes": RETENTION_BYTES})
+            if self.initial_release == CURRENT:
+                append_settings(config_file, dict(self.generator.sample(LOWERED_THRESHOLDS, self.generator.randrange(3))))
             if index in self.archivers:
                 append_settings(config_file, {"archive_directory": "archive"})
                 Path(f"validators/{index}/archive").mkdir()

@@ -1,4 +1,4 @@
-"""The input files of the lab's validator, which lies, skews its clock, delays fsync or loses unsynced writes."""
+"""The input files of the lab's validator, which lies, skews its clock, delays fsync, fills its disk or loses unsynced writes."""
 
 import itertools
 import json
@@ -27,6 +27,7 @@ def write_scenario(generator: random.Random, validator_count: int, liars: list[i
     skewed_index = generator.randrange(validator_count)
     add_fault("clock_skew", [skewed_index], generator.uniform(0, duration_seconds), skew_ms=generator.choice([-1, 1]) * 3_600_000)
     add_fault("slow_disk", [generator.randrange(validator_count)], generator.uniform(0, duration_seconds))
+    add_fault("disk_full", [generator.randrange(validator_count)], generator.uniform(0, duration_seconds))
     if liars:
         actions = itertools.cycle(generator.sample(LYING_ACTIONS, len(LYING_ACTIONS)))
         for at_seconds in range(0, duration_seconds, 8):

@@ -79,13 +79,19 @@ def approve_change(consortium: Consortium, options: str) -> int:
     return epoch
 
 
-def activate_protocol_version(consortium: Consortium) -> None:
+def activate_protocol_version(consortium: Consortium, generator: random.Random) -> None:
     """Switches the durable gateways as the changelog describes: a standby beforehand, and the others by a restart."""
 
     def upgrade_gateway(name: str) -> None:
         consortium.services[name].stop_process()
         consortium.releases[name] = CURRENT
         consortium.services[name].start_process()
+        # These kills fall before, into or soon after the journal's conversion.
+        for _ in range(generator.randrange(3)):
+            consortium.wait_until(f"{name} listens", lambda: consortium.services[name].read_page("/livez")[0])
+            time.sleep(generator.uniform(0, 1))
+            consortium.services[name].stop_process()
+            consortium.services[name].start_process()
 
     upgrade_gateway("gateway-postgresql-b")
     approve_change(consortium, "--protocol-version 4")

@@ -97,7 +97,7 @@ class Run:
         consortium.start_scenario_clock()
         end_time = time.monotonic() + self.duration_seconds
         if consortium.initial_release == PREVIOUS:
-            self.run_episode(partial(activate_protocol_version, consortium), *GATEWAY_NAMES, "database")
+            self.run_episode(partial(activate_protocol_version, consortium, self.fork_generator()), *GATEWAY_NAMES, "database")
         writers.append(self.start_task(partial(rotate_keys, consortium, self.fork_generator(), self.load.is_finishing)))
         consortium.wait_until("all parties have published a key", consortium.can_seal.is_set)
         operator = self.start_task(partial(self.reconfigure_cluster, self.fork_generator(), end_time))
@@ -137,8 +137,9 @@ class Run:
         self.wait_for_recovery()
 
     def reconfigure_cluster(self, generator: random.Random, end_time: float) -> None:
-        """A refresh of the shares, and later a change of the members."""
-        for change in (partial(approve_change, self.consortium, ""), partial(change_members, self.consortium, generator)):
+        """A refresh of the shares or a parameter, and later a change of the members."""
+        options = generator.choice(["", "--set snapshot_interval=7", "--set max_unit_bytes=131072"])
+        for change in (partial(approve_change, self.consortium, options), partial(change_members, self.consortium, generator)):
             if not self.consortium.is_aborted.wait(generator.uniform(0, 0.5) * max(0, end_time - time.monotonic())):
                 with self.consortium.share_lock:
                     change()

@@ -91,7 +91,7 @@ class LoggingProcessTest {
         String target = "k?recipients=index:0&sealed=false&wait_seconds=";
         gateway.traceparent = "00-" + TRACE_ID + "-00f067aa0ba902b7-01";
         gateway.sendRequest("PUT", target + 0, PAYLOAD, 202);
-        JsonNode outcome = waitForRecord(logFile, "\"is_stored\":false");
+        JsonNode outcome = waitForRecord(logFile, "\"is_repeat\":false");
         assertThat(outcome.get("trace_id").asText()).isEqualTo(TRACE_ID);
         assertThat(outcome.get("idempotency_key").asText()).isEqualTo("k");
         assertThat(outcome.get("status").asText()).isEqualTo("final");
@@ -106,7 +106,7 @@ class LoggingProcessTest {
 
         gateway.traceparent = "invalid";
         JsonNode receipt = gateway.sendRequest("PUT", target + 60, PAYLOAD, 200).get("receipt");
-        JsonNode stored = waitForRecord(logFile, "\"is_stored\":true");
+        JsonNode stored = waitForRecord(logFile, "\"is_repeat\":true");
         assertThat(stored.has("trace_id")).isFalse();
         assertThat(List.of(outcome.get("position"), stored.get("position"))).containsOnly(receipt.get("position"));
         gateway.sendRequest("PUT", target + 60, PAYLOAD + "0", 409);

@@ -63,16 +63,16 @@ final class OutcomeLog {
     CompletableFuture<Outcome> watchOutcome(Trace trace, DurableSubmission submission) {
         long journalNanos = System.nanoTime();
         CompletableFuture<Outcome> source = submission.outcome();
-        boolean isStored = source.isDone();
-        if (!isStored && !watchedKeys.add(trace.key())) {
+        boolean isRepeat = source.isDone();
+        if (!isRepeat && !watchedKeys.add(trace.key())) {
             return source;
         }
         source.whenCompleteAsync((outcome, failure) -> {
-            if (!isStored) {
+            if (!isRepeat) {
                 watchedKeys.remove(trace.key());
             }
             if (failure == null) {
-                logOutcome(trace, outcome, isStored, journalNanos);
+                logOutcome(trace, outcome, isRepeat, journalNanos);
             } else {
                 startEvent(trace).addKeyValue("error", failure.getMessage()).log("Stopped waiting for an outcome");
             }
@@ -88,15 +88,15 @@ final class OutcomeLog {
                 .log("Refused a request");
     }
 
-    private void logOutcome(Trace trace, Outcome outcome, boolean isStored, long journalNanos) {
+    private void logOutcome(Trace trace, Outcome outcome, boolean isRepeat, long journalNanos) {
         LoggingEventBuilder event = startEvent(trace)
                 .addKeyValue("status", outcome.status().name().toLowerCase(Locale.ROOT))
-                .addKeyValue("is_stored", isStored)
+                .addKeyValue("is_repeat", isRepeat)
                 .addKeyValue("position", outcome.receipt().leaf().position())
                 .addKeyValue("height", outcome.receipt().checkpoint().header().height())
                 .addKeyValue("read_ms", computeMillis(trace.beginNanos(), trace.bodyNanos()))
                 .addKeyValue("journal_ms", computeMillis(trace.bodyNanos(), journalNanos));
-        Delivery delivery = isStored ? null : gateway.findDelivery(outcome);
+        Delivery delivery = isRepeat ? null : gateway.findDelivery(outcome);
         if (delivery != null) {
             event = event.addKeyValue("credit_ms", delivery.creditMillis())
                     .addKeyValue("cluster_ms", delivery.clusterMillis())

@@ -246,7 +246,7 @@ public final class EpochRunner {
                 : ReplicatedState.SnapshotPrefix.decode(snapshot).epoch();
         if (storedEpoch > getNewestEpoch()) {
             throw new MalformedException(
-                    "the data directory is in epoch=%s, but the epoch key directory has proofs only up to epoch=%s; import the missing proofs as epochs.json"
+                    "the data directory is in epoch=%s, but the epoch key directory has proofs only up to epoch=%s; restore that directory, which also holds the shares. If it is lost, import the missing proofs as epochs.json, and ask for a refresh"
                             .formatted(storedEpoch, getNewestEpoch()));
         }
         return storedEpoch;

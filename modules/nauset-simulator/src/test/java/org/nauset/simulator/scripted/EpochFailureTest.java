@@ -454,6 +454,7 @@ class EpochFailureTest {
 
         assertThatThrownBy(() -> cluster.startValidator(3))
                 .hasMessageContaining("the data directory is in epoch=1")
+                .hasMessageContaining("restore that directory")
                 .hasMessageContaining("epochs.json");
     }
 

@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.block.BatchLimit;
 import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitReference;
 
@@ -46,6 +48,11 @@ public final class OwnEnvelopes {
      */
     boolean mustHoldOmittedEnvelopes() {
         return omittedEnvelopeCount > 0 && contentByUnit.size() >= BatchLimit.MAX_FULL_UNIT_COUNT;
+    }
+
+    @Nullable
+    Digest takeNonceRoot(boolean hasStagedEnvelopes) {
+        return queue.takeNonceRoot(hasStagedEnvelopes);
     }
 
     boolean hasOmittedEnvelopes() {

@@ -230,8 +230,7 @@ public final class UnitCreator {
         // A record takes a unit by itself, so that it always fits.
         ControlRecord record = records.get();
         // So does a root of nonces, because gateways get that unit and must not see other gateways' payloads.
-        Digest nonceRoot =
-                record == null && !needsClock ? context.ports().envelopes().takeNonceRoot() : null;
+        Digest nonceRoot = record == null && !needsClock ? ownEnvelopes.takeNonceRoot(!pipeline.isEmpty()) : null;
         boolean isLimited = (windows.isOwnWindowFull() || ownEnvelopes.mustHoldOmittedEnvelopes())
                 && !context.ports().parentOverride().ignoresAcknowledgements();
         boolean isHolding = isLimited || record != null || nonceRoot != null || needsClock;

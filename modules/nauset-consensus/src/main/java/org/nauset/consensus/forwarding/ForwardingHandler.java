@@ -20,6 +20,7 @@ import org.nauset.consensus.port.ForwardingEnvelopeQueue;
 import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
@@ -231,6 +232,11 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue implements 
                 new ArrayList<>(unitIndexes.stream().map(taken::get).toList());
         unitEnvelopes.addAll(proxyQueue.takeEnvelopes(unit, ancestry));
         return addList(taken, batches, unitIndexes, unitEnvelopes);
+    }
+
+    @Override
+    public @Nullable Digest takeNonceRoot(boolean hasOtherEnvelopes) {
+        return super.takeNonceRoot(hasOtherEnvelopes || !proxyQueue.isEmpty());
     }
 
     @Override

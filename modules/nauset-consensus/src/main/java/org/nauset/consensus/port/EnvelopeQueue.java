@@ -28,8 +28,12 @@ public interface EnvelopeQueue {
     /** Their unit is in a certified block. outcomes has one element per envelope. */
     void completeEnvelopes(List<Envelope> envelopes, List<EnvelopeOutcome> outcomes);
 
-    /** Unless the result is null, the next unit holds it in place of envelopes, and is passed to {@link #recordNonceUnit}. */
-    default @Nullable Digest takeNonceRoot() {
+    /**
+     * Unless the result is null, the next unit holds it in place of envelopes, and is passed to {@link #recordNonceUnit}.
+     *
+     * @param hasOtherEnvelopes true if envelopes outside this queue wait for a unit
+     */
+    default @Nullable Digest takeNonceRoot(boolean hasOtherEnvelopes) {
         return null;
     }
 

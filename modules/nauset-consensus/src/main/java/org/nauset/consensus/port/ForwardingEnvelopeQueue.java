@@ -40,8 +40,8 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
-    public @Nullable Digest takeNonceRoot() {
-        return queue.takeNonceRoot();
+    public @Nullable Digest takeNonceRoot(boolean hasOtherEnvelopes) {
+        return queue.takeNonceRoot(hasOtherEnvelopes);
     }
 
     @Override

@@ -124,10 +124,11 @@ public final class NonceQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
-    public synchronized @Nullable Digest takeNonceRoot() {
+    public synchronized @Nullable Digest takeNonceRoot(boolean hasOtherEnvelopes) {
         unitCountSinceNonces++;
+        boolean hasEnvelopes = hasOtherEnvelopes || !super.isEmpty();
         if (queuedRequests.isEmpty()
-                || (!super.isEmpty() && unitCountSinceNonces < (hasBacklog ? BACKLOG_UNIT_INTERVAL : UNIT_INTERVAL))) {
+                || (hasEnvelopes && unitCountSinceNonces < (hasBacklog ? BACKLOG_UNIT_INTERVAL : UNIT_INTERVAL))) {
             return null;
         }
         unitCountSinceNonces = 0;

@@ -11,9 +11,8 @@ import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
-import org.nauset.client.line.EntryLineStream;
-import org.nauset.client.line.InboxLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.line.LineStreams;
 import org.nauset.client.line.StreamKind;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
@@ -48,8 +47,8 @@ public final class NausetSourceTask extends SourceTask {
                 : StreamOffset.parseFields(settings.kind(), storedFields);
         Path keyringDirectory = settings.keyringDirectory();
         stream = keyringDirectory == null
-                ? new EntryLineStream(EntryReader.open(clientContext, credentials, offset.nextCursor()))
-                : new InboxLineStream(InboxReader.open(
+                ? LineStreams.wrapReader(EntryReader.open(clientContext, credentials, offset.nextCursor()))
+                : LineStreams.wrapReader(InboxReader.open(
                         clientContext, credentials, Keyring.open(keyringDirectory), offset.nextCursor()));
         source = new RecordSource(settings, stream, partition, offset);
     }

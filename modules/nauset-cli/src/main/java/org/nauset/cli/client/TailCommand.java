@@ -10,8 +10,8 @@ import org.nauset.cli.ValidatorSelection;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
-import org.nauset.client.line.EntryLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.line.LineStreams;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.client.reader.HistoryClient;
 import org.nauset.protocol.api.CallerRole;
@@ -61,7 +61,7 @@ public final class TailCommand implements Runnable {
         printer.checkOptions();
         ClientConfig config = ClientConfig.read(configOption.getFile());
         try (ClientContext context = ClientContext.open(config);
-                LineStream stream = new EntryLineStream(
+                LineStream stream = LineStreams.wrapReader(
                         openReader(context, config.readCredentials(context.getGenesis(), CallerRole.READER)))) {
             printer.printStream(stream);
         }

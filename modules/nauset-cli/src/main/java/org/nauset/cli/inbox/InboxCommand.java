@@ -16,8 +16,8 @@ import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
-import org.nauset.client.line.InboxLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.line.LineStreams;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.client.sealing.DisclosureJson;
@@ -91,7 +91,7 @@ public final class InboxCommand {
         ClientConfig config = ClientConfig.read(configOption.getFile());
         Keyring keyring = Keyring.open(keyringDirectory);
         try (ClientContext context = ClientContext.open(config);
-                LineStream stream = new InboxLineStream(openReader(
+                LineStream stream = LineStreams.wrapReader(openReader(
                         context,
                         config.readCredentials(context.getGenesis(), CallerRole.READER),
                         keyring,

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.nauset.client.inbox.InboxReader;
-import org.nauset.client.line.InboxLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.line.LineStreams;
 import org.nauset.metrics.MetricRegistry;
 
 /** Counts the key blocks that all inbox streams have checked, to show a sender that makes each entry expensive. Thread-safe. */
@@ -16,13 +16,10 @@ final class KeyBlockCounter {
 
     synchronized LineStream createCountedStream(InboxReader reader) {
         openReaders.add(reader);
-        return new InboxLineStream(reader) {
-            @Override
-            public void close() {
-                super.close();
-                removeReader(reader);
-            }
-        };
+        return LineStreams.wrapReader(reader, () -> {
+            reader.close();
+            removeReader(reader);
+        });
     }
 
     void registerMetrics(MetricRegistry registry) {

@@ -17,8 +17,8 @@ import org.nauset.client.ClientContext;
 import org.nauset.client.ClusterWatcher;
 import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
-import org.nauset.client.line.EntryLineStream;
 import org.nauset.client.line.LineStream;
+import org.nauset.client.line.LineStreams;
 import org.nauset.client.line.StreamKind;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.http.server.HttpReply;
@@ -61,7 +61,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
         this.limits = limits;
         addResource(
                 StreamKind.ENTRIES,
-                position -> new EntryLineStream(EntryReader.open(context, credentials, position)),
+                position -> LineStreams.wrapReader(EntryReader.open(context, credentials, position)),
                 maxResponseBytes);
         if (keyring != null) {
             addResource(

@@ -33,6 +33,7 @@ ADDED_INDEX = VALIDATOR_COUNT
 REMOVED_INDEX = 3
 REPLACED_INDEX = 2
 DATABASE_PORT_OFFSET = 3 * (ADDED_INDEX + 1)
+HTTP_GATEWAY_COUNT = 3
 
 
 class HttpGateway:
@@ -41,6 +42,7 @@ class HttpGateway:
     def __init__(self, cluster: Cluster, name: str, index: int, options: str = ""):
         self.cluster = cluster
         self.name = name
+        self.has_sqlite_journal = "--journal-url" not in options
         self.command = f"gateway serve --config gateways/{VALIDATOR_COUNT + index}.toml --state-dir state-{name} {options}"
         first_port = cluster.base_port + DATABASE_PORT_OFFSET + 1 + 2 * index
         self.ports = {PREVIOUS: first_port, CURRENT: first_port + 1}
@@ -85,7 +87,7 @@ def count_in_logs(text: str) -> int:
 
 def run_earlier_releases(cluster: Cluster, releases: list[str]) -> None:
     """The first creates the cluster. Each orders payments in its newest protocol version, and the last keeps running."""
-    sizes = f"--validators {VALIDATOR_COUNT} --gateways {VALIDATOR_COUNT + 3}"
+    sizes = f"--validators {VALIDATOR_COUNT} --gateways {VALIDATOR_COUNT + HTTP_GATEWAY_COUNT + 1}"
     run_nauset(releases[0], f"cluster init --dir . --base-port {cluster.base_port} {sizes}")
     # From release 0.2.0 on, a new cluster activated its version by itself.
     cluster.epoch = min(1, PROTOCOL_VERSIONS[releases[0]] - 1)
@@ -194,8 +196,10 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
     check_contains("approval", cluster.approve_change("--protocol-version 4"), "Warning: clients of [member-0, member-1")
     cluster.wait_for_epoch()
     # Each waits 3 s for its pending payments, which must not prolong another's pause.
-    for gateway in restarted_gateways:
-        gateway.previous_instance.process.terminate()
+    for gateway in gateways:
+        # A standby cannot take the lock of an SQLite journal from a running process.
+        if gateway in restarted_gateways or gateway.has_sqlite_journal:
+            gateway.previous_instance.process.terminate()
     for gateway in restarted_gateways:
         cluster.wait_for_exit(gateway.previous_instance, None)
         gateway.start_instance(CURRENT)
@@ -212,7 +216,7 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
         print(f"journal={gateway.name} pending_payment_count={count} pause_seconds={pause_seconds:.1f}", flush=True)
     check_equal("a journal had pending payments", any(pending_counts), True)
     # An overlooked client pays nothing.
-    cluster.run_command(f"submit --config gateways/{VALIDATOR_COUNT + 2}.toml --timeout-seconds 3", "nauset", PREVIOUS)
+    cluster.run_command(f"submit --config gateways/{VALIDATOR_COUNT + HTTP_GATEWAY_COUNT}.toml --timeout-seconds 3", "nauset", PREVIOUS)
 
 
 def check_downgrade_is_refused(cluster: Cluster) -> None:
@@ -276,7 +280,8 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
     if earlier_releases == [PREVIOUS]:
         upgrade_validators_with_failures(cluster)
         upgrade_clients(cluster)
-        activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[postgresql])
+        sqlite_with_standby = HttpGateway(cluster, "sqlite-with-standby", 2)
+        activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[sqlite_with_standby, postgresql])
         check_downgrade_is_refused(cluster)
         reconfigure_cluster(cluster)
     else:
@@ -296,7 +301,7 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
 def run_command() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--from-release", choices=COMMITS, default=PREVIOUS, help="the release that creates the cluster")
-    parser.add_argument("--base-port", type=int, default=17300, help="the first of 20 ports")
+    parser.add_argument("--base-port", type=int, default=17300, help="the first of 22 ports")
     arguments = parser.parse_args()
     earlier_releases = list(COMMITS)[list(COMMITS).index(arguments.from_release) :]
     os.environ["NAUSET_AOT_CACHE_DIR"] = ""

@@ -89,3 +89,18 @@ The limit is 10 s. These are two runs of the upgrade check up to the activation,
 
 So no timer of the new release causes the long pauses: they are a process start without CPU time. The changelog now says that SIGKILL saves the 3 s; the check still uses SIGTERM.
 A restart remains as slow as the machine. Only a new instance that waits beside the old one, as on PostgreSQL, would remove that, and on SQLite it would need the old one's port and file lock.
+
+**Later: an instance that waits beside an SQLite journal.** It needs no change of the product, only another port: before the activation it takes no lock, and afterwards it retries
+until the earlier release has exited. The changelog now recommends that, and the upgrade check switches one gateway each way. One run, at `nice 10` on ten cores that seven other clusters shared:
+
+| Switch | Pause |
+|---|---|
+| SQLite, by SIGTERM and a restart | 7.9 s |
+| SQLite, by SIGTERM beside a waiting instance; 3 s are the earlier release's | 4.4 s |
+| PostgreSQL, by a standby | 1.8 s |
+
+A start loads about 9,000 classes, mostly in one chain: logging, the command line, TOML, Jetty, Jackson, then gRPC. Until the first receipt that took 5.3 s of CPU time on saturated cores, and 3.6 s with an
+AOT cache whose training had no HTTP gateway yet. Loading gRPC in parallel was not built, because it saves nothing on the busy machine where the limit is missed.
+
+**Still above the limit.** The conversion reads every old outcome twice, also in a waiting instance. For 2.7 million rows on SQLite that took 9.3 s of CPU time on saturated cores, spread over the driver's calls per column with no single hot spot.
+Scanning before the activation was rejected: release 0.3.0 also updates and deletes old rows, and a change that the second pass missed could pay a key twice.

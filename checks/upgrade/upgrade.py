@@ -216,7 +216,8 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
         print(f"journal={gateway.name} pending_payment_count={count} pause_seconds={pause_seconds:.1f}", flush=True)
     check_equal("a journal had pending payments", any(pending_counts), True)
     # An overlooked client pays nothing.
-    cluster.run_command(f"submit --config gateways/{VALIDATOR_COUNT + HTTP_GATEWAY_COUNT}.toml --timeout-seconds 3", "nauset", PREVIOUS)
+    config_file = f"gateways/{VALIDATOR_COUNT + HTTP_GATEWAY_COUNT}.toml"
+    cluster.run_command(f"submit --config {config_file} --timeout-seconds 3", "nauset", PREVIOUS)
 
 
 def check_downgrade_is_refused(cluster: Cluster) -> None:

@@ -3,6 +3,8 @@ import { ClientError } from "../errors.js";
 
 const TIMELY_MILLIS = 1_000;
 const OVERLOAD_TIMELY_MILLIS = 600;
+/** An instruction stays timely for this long after a batch interval. */
+const GRANT_MILLIS = 500;
 const MAX_WAIT_MILLIS = 30_000;
 
 export interface WaitingInstruction {
@@ -17,6 +19,8 @@ export class AdmissionQueue {
   waitingCost = 0;
   private readonly timely = new Set<WaitingInstruction>();
   private readonly overdue = new Set<WaitingInstruction>();
+  /** Under overload some are refused anyway. If the oldest went first, every accepted one would have waited the whole timeout. */
+  private takesNewestFirst = false;
 
   addInstruction(instruction: WaitingInstruction): void {
     this.timely.add(instruction);
@@ -35,7 +39,7 @@ export class AdmissionQueue {
   /** Timely instructions go first, so that they do not wait behind the backlog of a pause. The last may exceed credit. */
   acceptInstructions(credit: number, maxCount: number, includesOverdue: boolean): void {
     for (const queue of includesOverdue ? [this.timely, this.overdue] : [this.timely]) {
-      for (const instruction of queue) {
+      for (const instruction of this.takesNewestFirst ? [...queue].reverse() : queue) {
         if (credit <= 0 || maxCount-- <= 0) {
           return;
         }
@@ -45,9 +49,16 @@ export class AdmissionQueue {
     }
   }
 
-  refuseOverdue(nowMillis: number, isOverloaded: boolean, getCause: () => Error | undefined): void {
+  refuseOverdue(
+    nowMillis: number,
+    isOverloaded: boolean,
+    batchMillis: number,
+    getCause: () => Error | undefined,
+  ): void {
+    const timelyMillis = Math.max(batchMillis + GRANT_MILLIS, isOverloaded ? OVERLOAD_TIMELY_MILLIS : TIMELY_MILLIS);
+    this.takesNewestFirst = isOverloaded;
     for (const instruction of this.timely) {
-      if (nowMillis - instruction.arrivalMillis < (isOverloaded ? OVERLOAD_TIMELY_MILLIS : TIMELY_MILLIS)) {
+      if (nowMillis - instruction.arrivalMillis < timelyMillis) {
         break;
       }
       this.timely.delete(instruction);
@@ -61,7 +72,7 @@ export class AdmissionQueue {
       error ??= isOverloaded
         ? new ClientError(
             "OVERLOADED",
-            `the cluster is overloaded, and had no room within timeoutMillis=${OVERLOAD_TIMELY_MILLIS}`,
+            `the cluster is overloaded, and had no room within timeoutMillis=${timelyMillis}`,
           )
         : new ClientError("UNAVAILABLE", `no validator granted credit within timeoutMillis=${MAX_WAIT_MILLIS}`, {
             cause: getCause(),

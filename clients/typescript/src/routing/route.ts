@@ -9,6 +9,7 @@ import { RateWindow } from "./rate-window.js";
 
 const GRANT_LIFETIME_MILLIS = 1_000;
 const STATEMENT_LIFETIME_MILLIS = 3_000;
+const MAX_BATCH_MILLIS = 500;
 const MIN_PAUSE_MILLIS = 250;
 const MAX_PAUSE_MILLIS = 1_000;
 /** Far above an honest validator's unprompted credit, and far below what would occupy the event loop. */
@@ -33,6 +34,8 @@ export class Route {
   creditMillis = -Infinity;
   /** The time from the last request to its answer. */
   grantDelayMillis = 0;
+  /** The interval between requests that the validator has stated, because it lacks CPU time. */
+  batchMillis = 0;
   /** When credit was requested, until some is granted. */
   requestMillis: number | undefined;
   private stream: SubmitStream | undefined;
@@ -168,6 +171,7 @@ export class Route {
     if (credit !== null) {
       const nowMillis = this.cluster.clock.getMillis();
       this.limit = Number(credit.limit);
+      this.batchMillis = Math.min(credit.batchMillis ?? 0, MAX_BATCH_MILLIS);
       this.supply = SUPPLIES.find((supply) => supply === credit.supply) ?? "SCARCE";
       this.creditMillis = nowMillis;
       if (this.limit > this.sentCost) {

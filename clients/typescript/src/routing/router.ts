@@ -160,7 +160,9 @@ export class Router implements RouteListener {
     this.sentEnvelopes
       .markLate(nowMillis)
       .forEach((sentMillis, route) => this.selector.markLate(route, nowMillis, sentMillis));
-    this.admission.refuseOverdue(nowMillis, this.load.isOverloaded(nowMillis), () => this.pool.getLastError());
+    this.admission.refuseOverdue(nowMillis, this.load.isOverloaded(nowMillis), this.sender.batchMillis, () =>
+      this.pool.getLastError(),
+    );
     const readyRoutes = this.selector.listReadyRoutes(nowMillis);
     this.sender.sendEnvelopes(readyRoutes, nowMillis);
     const watchedLinks = this.receiptStreams.listLinks();

@@ -22,6 +22,8 @@ const CREDIT_DISTRUST_MILLIS = 1_000;
 
 export class Sender {
   nextRequestMillis = -Infinity;
+  /** What the primary has stated. */
+  batchMillis = 0;
   private blockedSinceMillis: number | undefined;
   /** The creditMillis of the credit against which instructions were last numbered. */
   private readonly admittedMillis = new WeakMap<Route, number>();
@@ -47,7 +49,10 @@ export class Sender {
   computeTimeoutMillis(nowMillis: number): number {
     const { routes } = this.selector;
     const standingCount = [...routes].filter((route) => route.hasStandingCredit()).length;
-    return this.timeouts.computeTimeoutMillis(this.load.isOverloaded(nowMillis) || 2 * standingCount < routes.size);
+    return this.timeouts.computeTimeoutMillis(
+      this.load.isOverloaded(nowMillis) || 2 * standingCount < routes.size,
+      this.batchMillis,
+    );
   }
 
   sendEnvelopes(readyRoutes: Route[], nowMillis: number): void {
@@ -63,6 +68,7 @@ export class Sender {
       route.getCredit(nowMillis) === 0 &&
       (route.getStatement(nowMillis) === "OVERLOADED" || this.load.isSurge(nowMillis));
     const [primary] = routes;
+    this.batchMillis = primary?.batchMillis ?? 0;
     if (primary !== undefined && this.hasFreshStandingCredit(primary, nowMillis)) {
       this.distrustEndMillis = -Infinity;
     } else if (this.computeWaitingCost(nowMillis) > 0 && routes.some(isOutOfCredit)) {
@@ -85,7 +91,8 @@ export class Sender {
       hasSent = this.requestCredit(routes, waitingCost, nowMillis) || hasSent;
     }
     if (hasSent && mayRequest) {
-      this.nextRequestMillis = nowMillis + this.load.computeRequestIntervalMillis(nowMillis);
+      this.nextRequestMillis =
+        nowMillis + Math.max(this.batchMillis, this.load.computeRequestIntervalMillis(nowMillis));
     }
   }
 
@@ -144,7 +151,9 @@ export class Sender {
     if (credit <= 0 || this.isHoldingGrant(route, nowMillis)) {
       return false;
     }
-    const includesOverdue = route.hasStandingCredit() || route.grantDelayMillis <= QUICK_GRANT_MILLIS;
+    const includesOverdue =
+      route.hasStandingCredit() ||
+      (route.getStatement(nowMillis) !== "OVERLOADED" && route.grantDelayMillis <= QUICK_GRANT_MILLIS);
     const heldCredit = [...this.selector.routes]
       .filter((other) => this.isHoldingGrant(other, nowMillis))
       .reduce((sum, other) => sum + this.computeUsableCredit(other, nowMillis), 0);
@@ -183,7 +192,7 @@ export class Sender {
       (route) => this.computeRoom(route, nowMillis) > 0 && this.computeUsableCredit(route, nowMillis) <= 0,
     );
     const statements = [...this.selector.routes]
-      .filter((route) => !this.selector.isOvertaken(route, nowMillis))
+      .filter((route) => !this.selector.isOvertaken(route, nowMillis) || route.getStatement(nowMillis) === "OVERLOADED")
       .flatMap((route) => route.getStatement(nowMillis) ?? []);
     if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
       const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);
@@ -206,7 +215,9 @@ export class Sender {
     const isOverloaded = this.load.isOverloaded(nowMillis);
     const isSuspected = this.suspectsOverload(nowMillis);
     const waitMillis = nowMillis - Math.min(this.blockedSinceMillis!, this.admission.findOldestArrivalMillis());
-    const hedgeCount = Math.floor(waitMillis / (isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS));
+    const hedgeCount = Math.floor(
+      waitMillis / (this.batchMillis + (isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS)),
+    );
     const targetCount =
       hedgeCount === 0 ? 1 : (isOverloaded ? 2 : 2 ** hedgeCount) + Math.floor(waitingCost / COST_PER_FURTHER_REQUEST);
     // A request that a liar has left open for long must not prevent another.

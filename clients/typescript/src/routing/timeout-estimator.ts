@@ -33,10 +33,10 @@ export class TimeoutEstimator {
   }
 
   /** A liar can raise the latency, but not the certified block interval. */
-  computeTimeoutMillis(hasShortage: boolean): number {
-    const maxMillis = Math.min(Math.max(12 * this.blockIntervalMillis, 1_000), 2_500);
+  computeTimeoutMillis(hasShortage: boolean, batchMillis: number): number {
+    const maxMillis = Math.min(Math.max(12 * this.blockIntervalMillis, 1_000), 5_000);
     return Math.max(
-      Math.min(1.2 * this.latencyMillis + 200, maxMillis),
+      Math.min(1.2 * this.latencyMillis + 200, maxMillis) + batchMillis,
       hasShortage ? SHORTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS,
     );
   }

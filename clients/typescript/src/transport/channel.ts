@@ -24,7 +24,7 @@ export interface SubmitRequest {
 
 export interface SubmitResponse {
   results: { error: ApiError | null; firstSequence: string; payloadCount: number }[];
-  credit: { limit: string; supply: string } | null;
+  credit: { limit: string; supply: string; batchMillis?: number } | null;
 }
 
 /** By method name, the request and the reply. */

@@ -14,6 +14,7 @@ export class FakeCredit {
   private nextGrantMillis = 0;
   private reportedInitialCredit = 0;
   private readonly grantors = new Set<() => void>();
+  batchMillis = 0;
   readonly requests: SubmitRequest[] = [];
 
   constructor(private readonly clock: VirtualClock) {}
@@ -38,7 +39,11 @@ export class FakeCredit {
     let statedSupply: Supply | undefined;
     let cancelTimer = () => {};
     const sendLimit = (cost: number) =>
-      sendCredit({ limit: `${receivedCost + cost}`, supply: (statedSupply = this.supply!) });
+      sendCredit({
+        limit: `${receivedCost + cost}`,
+        supply: (statedSupply = this.supply!),
+        batchMillis: this.batchMillis,
+      });
     const grantCredit = () => {
       cancelTimer();
       const waitMillis = this.nextGrantMillis - this.clock.getMillis();

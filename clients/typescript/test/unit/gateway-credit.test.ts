@@ -78,6 +78,18 @@ test("sends ordinary traffic to its own validator, without asking for credit", a
   );
 });
 
+for (const batchMillis of [500, 1_000_000]) {
+  test(`sends one request per 500 ms, with batchMillis=${batchMillis}`, async (context) => {
+    const { cluster, gateway } = await openWarmGateway(context);
+    const { credit } = cluster.validators[0]!;
+    credit.batchMillis = batchMillis;
+    const results = await offerLoad(cluster, gateway, 20, 10);
+    assert.deepEqual(listStatuses(results), ["final"]);
+    assert.ok(credit.requests.length <= 24, `requestCount=${credit.requests.length}`);
+    assert.ok(getMaxLatency(results) < 1_500);
+  });
+}
+
 for (const supply of ["STANDING", undefined] as const) {
   test(`takes a file of 3,000 instructions at once, with supply=${supply}`, async (context) => {
     const cluster = new FakeCluster(context);

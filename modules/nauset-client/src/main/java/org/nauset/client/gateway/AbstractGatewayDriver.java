@@ -167,8 +167,10 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     /** While a slow key signs, waiting costs no time and lets one signature cover more instructions. */
     private void scheduleFlush(long delayMillis, long deadlineMillis) {
+        long dueMillis = ports.getMillis() + Math.max(0, delayMillis);
         scheduleTask(delayMillis, () -> {
             long nowMillis = ports.getMillis();
+            router.recordOwnDelay(nowMillis - dueMillis, nowMillis);
             if (isBatching && nowMillis < deadlineMillis && router.isSigningLate(nowMillis)) {
                 scheduleFlush(MIN_FLUSH_INTERVAL_MILLIS, deadlineMillis);
                 return;
@@ -262,6 +264,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
             scheduleTask(dueMillis - nowMillis, () -> {
                 if (timerMillis == dueMillis) {
                     timerMillis = Long.MAX_VALUE;
+                    router.recordOwnDelay(ports.getMillis() - dueMillis, ports.getMillis());
                     handleEvent();
                 }
             });

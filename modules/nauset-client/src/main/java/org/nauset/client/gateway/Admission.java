@@ -48,8 +48,8 @@ final class Admission implements WaitingInstructions {
     }
 
     /** Returns when to call it again. */
-    long refuseExpired(boolean isOverloaded, long nowMillis) {
-        List<Offer> expired = queue.removeExpired(isOverloaded, nowMillis);
+    long refuseExpired(boolean isOverloaded, long timelyMillis, long nowMillis) {
+        List<Offer> expired = queue.removeExpired(isOverloaded, timelyMillis, nowMillis);
         if (!expired.isEmpty()) {
             ClientException refusal = table.recordRefusals(
                     expired.size(),

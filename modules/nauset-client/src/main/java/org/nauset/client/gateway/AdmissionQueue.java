@@ -1,16 +1,15 @@
 package org.nauset.client.gateway;
 
-import static org.nauset.client.internal.routing.FlowParameters.ADMISSION_MILLIS;
 import static org.nauset.client.internal.routing.FlowParameters.MAX_ADMISSION_MILLIS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.internal.routing.FlowParameters;
 import org.nauset.protocol.api.CreditCost;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
@@ -37,7 +36,7 @@ final class AdmissionQueue {
     /** Each holds older offers than the next. Only a flush makes arrivals available, so that they share a request. */
     private final Queue<Offer> overdue = new ArrayDeque<>(0);
 
-    private final Queue<Offer> timely = new ArrayDeque<>(0);
+    private final Deque<Offer> timely = new ArrayDeque<>(0);
     private final Queue<Offer> arrivals = new ArrayDeque<>(0);
 
     /** Of overdue and timely. */
@@ -45,6 +44,8 @@ final class AdmissionQueue {
 
     private long arrivalCost;
     private boolean isClosed;
+    /** Under overload some are refused anyway. If the oldest went first, every accepted one would have waited the whole timeout. */
+    private boolean takesNewestFirst;
 
     AdmissionQueue(GatewaySettings settings) {
         isOrdered = settings.isOrdered();
@@ -74,10 +75,9 @@ final class AdmissionQueue {
     }
 
     /** Updates which offers are overdue, and removes those that must be refused. */
-    synchronized List<Offer> removeExpired(boolean isOverloaded, long nowMillis) {
-        while (!timely.isEmpty()
-                && nowMillis - timely.element().arrivalMillis()
-                        >= (isOverloaded ? FlowParameters.OVERLOAD_ADMISSION_MILLIS : ADMISSION_MILLIS)) {
+    synchronized List<Offer> removeExpired(boolean isOverloaded, long timelyMillis, long nowMillis) {
+        takesNewestFirst = isOverloaded && !isOrdered;
+        while (!timely.isEmpty() && nowMillis - timely.element().arrivalMillis() >= timelyMillis) {
             overdue.add(timely.remove());
         }
         List<Offer> expired = new ArrayList<>(0);
@@ -89,6 +89,10 @@ final class AdmissionQueue {
     }
 
     synchronized @Nullable Offer pollOffer() {
+        if (takesNewestFirst && !timely.isEmpty()) {
+            cost -= timely.getLast().getCost();
+            return timely.removeLast();
+        }
         Queue<Offer> source = timely.isEmpty() || (isOrdered && !overdue.isEmpty()) ? overdue : timely;
         return source.isEmpty() ? null : removeFirst(source);
     }

@@ -397,10 +397,10 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             scheduleFlush();
         }
         table.setLimit(router.computeInFlightLimit(nowMillis));
-        admission.refuseExpired(router.isOverloaded(nowMillis), nowMillis);
+        refuseExpired(nowMillis);
         long dueMillis = runRouterStep(heldRequests.size() + deferredRequests.size());
         table.setLimit(router.computeInFlightLimit(nowMillis));
-        dueMillis = Math.min(dueMillis, admission.refuseExpired(router.isOverloaded(nowMillis), nowMillis));
+        dueMillis = Math.min(dueMillis, refuseExpired(nowMillis));
         if (mayAwaitActivation()) {
             dueMillis = Math.min(dueMillis, nowMillis + ACTIVATION_CHECK_MILLIS);
         }
@@ -421,6 +421,11 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         dueMillis = Math.min(dueMillis, lookups.runStep(nowMillis));
         table.signalCapacity();
         return dueMillis;
+    }
+
+    private long refuseExpired(long nowMillis) {
+        return admission.refuseExpired(
+                router.isOverloaded(nowMillis), router.computeTimelyMillis(nowMillis), nowMillis);
     }
 
     private boolean needsHistoryCheck() {

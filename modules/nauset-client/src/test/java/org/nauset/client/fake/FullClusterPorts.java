@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.protocol.api.CreditCost;
@@ -68,6 +69,10 @@ public final class FullClusterPorts extends StalledClusterPorts {
     private long signingEndMillis;
     private int handshakeMillis;
     private IntPredicate isCensor = validatorIndex -> false;
+    private int batchMillis;
+    private int taskDelayMillis;
+    private boolean isStarting;
+    private int requestCount;
     private long height;
     private long overdraftCost;
 
@@ -126,6 +131,15 @@ public final class FullClusterPorts extends StalledClusterPorts {
         sendCredit(stream, cost, supplies.apply(validatorIndex));
     }
 
+    /** Those validators lower their limits to what they have received. They meet the next request. */
+    public void withdrawCredit(IntPredicate isSelected) {
+        creditStreams.forEach((validatorIndex, stream) -> {
+            if (isSelected.test(validatorIndex)) {
+                sendCredit(stream, 0, Credit.Supply.SCARCE);
+            }
+        });
+    }
+
     /** The first status of a new link then takes this long. */
     public void setHandshakeMillis(int handshakeMillis) {
         this.handshakeMillis = handshakeMillis;
@@ -134,6 +148,31 @@ public final class FullClusterPorts extends StalledClusterPorts {
     /** Those validators drop every envelope from now on. */
     public void setCensors(IntPredicate isCensor) {
         this.isCensor = isCensor;
+    }
+
+    /** Every validator states this with its credit. */
+    public void setBatchMillis(int batchMillis) {
+        this.batchMillis = batchMillis;
+    }
+
+    /** Every task is then this late, as on a saturated event loop. */
+    public void setTaskDelayMillis(int taskDelayMillis) {
+        this.taskDelayMillis = taskDelayMillis;
+    }
+
+    /** Starting validators have no status to give, and answer no request. */
+    public void setStarting(boolean isStarting) {
+        this.isStarting = isStarting;
+    }
+
+    /** The Submit requests with an envelope. */
+    public int getRequestCount() {
+        return requestCount;
+    }
+
+    @Override
+    public void scheduleTask(long delayMillis, Runnable task) {
+        super.scheduleTask(Math.max(0, delayMillis) + taskDelayMillis, task);
     }
 
     /** Signatures then take this long each, one after another. */
@@ -163,7 +202,10 @@ public final class FullClusterPorts extends StalledClusterPorts {
     }
 
     @Override
-    protected GatewayStatus createStatus() {
+    protected @Nullable GatewayStatus createStatus() {
+        if (isStarting) {
+            return null;
+        }
         return knowsCredit ? GatewayStatus.newBuilder().setInitialCredit(0).build() : super.createStatus();
     }
 
@@ -192,6 +234,10 @@ public final class FullClusterPorts extends StalledClusterPorts {
 
             @Override
             public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
+                requestCount += envelopes.isEmpty() ? 0 : 1;
+                if (isStarting) {
+                    return;
+                }
                 if (knowsCredit) {
                     for (Envelope envelope : envelopes) {
                         overdraftCost += Math.max(0, stream.receivedCost + 1 - stream.limit);
@@ -239,7 +285,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
         stream.limit = Math.max(stream.limit, limit);
         stream.isWaiting = stream.isWaiting && cost == 0;
         SubmitResponse response = SubmitResponse.newBuilder()
-                .setCredit(Credit.newBuilder().setLimit(limit).setSupply(supply))
+                .setCredit(Credit.newBuilder().setLimit(limit).setSupply(supply).setBatchMillis(batchMillis))
                 .build();
         scheduleTask(1, () -> stream.listener.handleResponse(response));
     }

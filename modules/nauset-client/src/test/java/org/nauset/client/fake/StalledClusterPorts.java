@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.GatewayConnection;
 import org.nauset.client.internal.routing.GatewayPorts;
@@ -75,7 +76,7 @@ public class StalledClusterPorts implements GatewayPorts {
         nowMillis = endMillis;
     }
 
-    protected GatewayStatus createStatus() {
+    protected @Nullable GatewayStatus createStatus() {
         return GatewayStatus.getDefaultInstance();
     }
 

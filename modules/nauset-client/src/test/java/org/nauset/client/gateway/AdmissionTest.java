@@ -1,6 +1,7 @@
 package org.nauset.client.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.FullClusterPorts;
@@ -255,22 +257,79 @@ class AdmissionTest {
         assertThat(results.get(0).join().outcome()).isDone();
     }
 
+    /** The honest links have no credit and no open request, and no new link can replace them. */
     @Test
     void asksLateLinksForCreditBeforeItResendsToACensor() {
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        ports.setHandshakeMillis(1_000_000);
         ports.setCensors(validatorIndex -> true);
-        for (int index = 0; index < 100; index++) {
-            submitInstructions(gateway, 1);
-            runFor(100);
-        }
-        ports.setSupplies(validatorIndex -> validatorIndex == 0 ? Supply.STANDING : Supply.SCARCE);
-        runFor(20_000);
-
+        submitInstructions(gateway, 1);
+        runFor(2000);
+        ports.withdrawCredit(validatorIndex -> validatorIndex != 0);
         ports.setCensors(validatorIndex -> validatorIndex == 0);
-        ports.setSupplies(validatorIndex -> Supply.STANDING);
-        runFor(20_000);
 
-        assertThat(results).allMatch(result -> result.getNow(null).outcome().isDone());
+        runFor(10_000);
+
+        assertThat(results.get(0).join().outcome()).isDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 40", "200, 20", "500, 8", "1000000, 8"})
+    void sendsOneRequestPerStatedIntervalUpToItsLimit(int batchMillis, int expectedRequestCount) {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        ports.setBatchMillis(batchMillis);
+        submitSteadily(gateway, 4000);
+        int earlierRequestCount = ports.getRequestCount();
+
+        submitSteadily(gateway, 4000);
+
+        assertThat(ports.getRequestCount() - earlierRequestCount).isCloseTo(expectedRequestCount, withinPercentage(20));
+    }
+
+    @Test
+    void blamesNoValidatorForTheDelaysOfItsOwnEventLoop() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        submitSteadily(gateway, 5000);
+
+        ports.setTaskDelayMillis(400);
+        submitSteadily(gateway, 1000);
+        ports.setLatencyMillis(700);
+        submitSteadily(gateway, 10_000);
+
+        assertThat(gateway.getStatistics().failoverCount()).isZero();
+    }
+
+    @Test
+    void admitsTheNewestInstructionFirstUnderOverload() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        submitInstructions(gateway, 1);
+        runFor(1000);
+        submitInstructions(gateway, 3);
+        runFor(300);
+
+        ports.grantCredit(0, COST);
+        runFor(10);
+
+        assertThat(listSignedIndexes()).containsExactly(3);
+    }
+
+    @Test
+    void acceptsNoBacklogOnLinksWhoseValidatorsAreStarting() {
+        ports.setStarting(true);
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+
+        submitInstructions(gateway, 1000);
+        runFor(500);
+
+        assertThat(listSignedIndexes()).hasSizeBetween(1, ports.getConnectionCount());
+    }
+
+    /** Submits 100 instructions per second. */
+    private void submitSteadily(Gateway gateway, int durationMillis) {
+        for (int index = 0; index < durationMillis / 10; index++) {
+            submitInstructions(gateway, 1);
+            runFor(10);
+        }
     }
 
     /** Returns once it has all of its links. */

@@ -26,7 +26,7 @@ public final class LoadEstimator {
     private long newInstructionCount;
     private long newPayloadBytes;
     private long updateMillis;
-    /** From 0 at the threshold to 1 at twice the threshold, and 1 during the warm-up. */
+    /** From 0 at the threshold to 1 at twice the threshold, at least the CPU shortage, and 1 during the warm-up. */
     private double delayFraction;
     /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
     private double fillMillis;
@@ -47,8 +47,12 @@ public final class LoadEstimator {
         byteRates[creator] += payloadBytes / TIME_CONSTANT_SECONDS;
     }
 
-    /** Call before each own unit. */
-    ClusterLoad updateEstimate(long nowMillis) {
+    /**
+     * Call before each own unit.
+     *
+     * @param cpuShortage see {@link org.nauset.consensus.port.EnvelopeQueue#getCpuShortage}
+     */
+    ClusterLoad updateEstimate(double cpuShortage, long nowMillis) {
         double decayFactor = StrictMath.exp((updateMillis - nowMillis) / 1000.0 / TIME_CONSTANT_SECONDS);
         updateMillis = nowMillis;
         int quorumSize = committee.getQuorumSize();
@@ -56,7 +60,7 @@ public final class LoadEstimator {
                 .sum();
         double loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
         long warmUpMillis = settings.highLoad().warmUpMillis();
-        delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : loadFraction;
+        delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : Math.max(loadFraction, cpuShortage);
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
         ClusterLoad load = new ClusterLoad(

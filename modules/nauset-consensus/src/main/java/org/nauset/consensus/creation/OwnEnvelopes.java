@@ -38,6 +38,10 @@ public final class OwnEnvelopes {
         return queue.isEmpty();
     }
 
+    double getCpuShortage() {
+        return queue.getCpuShortage();
+    }
+
     void updateLoad(ClusterLoad load) {
         queue.updateLoad(load);
     }

@@ -215,7 +215,7 @@ public final class UnitCreator {
 
     private void createUnit(long round, List<UnitReference> strongParents) {
         createdMillis = context.getNowMillis();
-        ownEnvelopes.updateLoad(load.updateEstimate(createdMillis));
+        ownEnvelopes.updateLoad(load.updateEstimate(ownEnvelopes.getCpuShortage(), createdMillis));
         context.outbox().setMinDelay(load.getFlushDelayMillis());
         SigningContext signingContext = context.cluster().getEpochSigningContext();
         BitSet strongParentCreators = new BitSet();

@@ -13,6 +13,11 @@ import org.nauset.protocol.unit.Unit;
 public interface EnvelopeQueue {
     boolean isEmpty();
 
+    /** From 0 to 1, how much the client API lacks CPU time. Longer rounds leave it more. */
+    default double getCpuShortage() {
+        return 0;
+    }
+
     /** Called before each own unit. */
     void updateLoad(ClusterLoad load);
 

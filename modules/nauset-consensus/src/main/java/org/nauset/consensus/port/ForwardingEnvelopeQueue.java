@@ -20,6 +20,11 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
+    public double getCpuShortage() {
+        return queue.getCpuShortage();
+    }
+
+    @Override
     public void updateLoad(ClusterLoad load) {
         queue.updateLoad(load);
     }

@@ -45,12 +45,21 @@ final class LoadEstimatorTest {
                 CoreSettings.createDefaults(0, 0).withHighLoad(new HighLoadTuning(48_000, 400, 150, 125, 1000)),
                 0);
 
-        assertThat(cold.updateEstimate(999).mergeDelayMillis()).isZero();
+        assertThat(cold.updateEstimate(0, 999).mergeDelayMillis()).isZero();
         assertThat(cold.getRoundIntervalMillis()).isEqualTo(125);
         assertThat(cold.getFlushDelayMillis()).isEqualTo(150);
 
-        cold.updateEstimate(1000);
+        cold.updateEstimate(0, 1000);
         assertThat(cold.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
+    }
+
+    @Test
+    void cpuShortageSlowsRoundsWithoutAMergeDelay() {
+        assertThat(estimator.updateEstimate(1, 1000).mergeDelayMillis()).isZero();
+        assertThat(estimator.getRoundIntervalMillis()).isEqualTo(HighLoadTuning.DEFAULTS.roundIntervalMillis());
+
+        estimator.updateEstimate(0, 1100);
+        assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
     }
 
     @Test
@@ -81,7 +90,7 @@ final class LoadEstimatorTest {
                 estimator.recordUnit(creator, 1, instructionCount, instructionCount * instructionBytes);
             }
             nowMillis += 50;
-            load = estimator.updateEstimate(nowMillis);
+            load = estimator.updateEstimate(0, nowMillis);
         }
         return load;
     }

@@ -35,10 +35,14 @@ final class StreamCredit implements CreditAccount.Listener {
         requestCost += lastEnvelopeCost;
     }
 
+    boolean permitsLastEnvelope() {
+        return allocator.permitsEnvelope(account, requestCost - lastEnvelopeCost);
+    }
+
     /**
      * Call after the request's envelopes have been queued or refused.
      *
-     * @param isAvailable false if the validator refuses every envelope, and may never grant credit again
+     * @param isAvailable false if the validator refuses every envelope
      */
     void recordRequest(SubmitRequest request, boolean isAvailable, boolean isLagging) {
         if (isLagging) {
@@ -46,9 +50,13 @@ final class StreamCredit implements CreditAccount.Listener {
         }
         long cost = requestCost;
         requestCost = 0;
-        boolean isWithinCredit = allocator.recordRequest(
-                account, cost, lastEnvelopeCost, request.hasCreditRequest() ? request.getCreditRequest() : null);
-        setSuspended(isAvailable && !isWithinCredit);
+        if (isAvailable) {
+            setSuspended(!allocator.recordRequest(
+                    account, cost, lastEnvelopeCost, request.hasCreditRequest() ? request.getCreditRequest() : null));
+        } else {
+            allocator.recordUnavailableRequest(account, cost, request.hasCreditRequest());
+            setSuspended(false);
+        }
         if (allocator.tryStartLoopProbe()) {
             connection.scheduleTask(allocator::endLoopProbe, 0);
         }

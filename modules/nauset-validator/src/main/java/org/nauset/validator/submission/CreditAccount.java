@@ -37,6 +37,8 @@ public final class CreditAccount {
 
     private final DecayingRate rate = new DecayingRate(STANDING_MILLIS);
     private long requestMillis;
+    /** As the gateway last learned it. */
+    private int batchMillis;
 
     CreditAccount(MemberCredit member, Listener listener, long initialLimit, long nowMillis) {
         this.member = member;
@@ -52,18 +54,27 @@ public final class CreditAccount {
         requestMillis = nowMillis;
     }
 
+    /** A response costs a packet, so only a change by a factor of two justifies one. */
+    boolean isBatchIntervalOutdated(int newBatchMillis) {
+        return newBatchMillis > 2 * batchMillis || batchMillis > 2 * newBatchMillis;
+    }
+
     long getRecentCost() {
         return (long) (rate.getAmountPerMilli() * STANDING_MILLIS);
     }
 
     /** Tells the gateway, if it knows credit, and ends an overdraft that the limit covers. */
-    void publishLimit(long newLimit, Credit.Supply newSupply) {
+    void publishLimit(long newLimit, Credit.Supply newSupply, int newBatchMillis) {
         limit = newLimit;
         promisedLimit = Math.max(promisedLimit, newLimit);
         supply = newSupply;
+        batchMillis = newBatchMillis;
         if (receivesCredit && limit >= receivedCost) {
-            listener.handleCredit(
-                    Credit.newBuilder().setLimit(limit).setSupply(supply).build());
+            listener.handleCredit(Credit.newBuilder()
+                    .setLimit(limit)
+                    .setSupply(supply)
+                    .setBatchMillis(batchMillis)
+                    .build());
         }
         if (isOverdrawn && limit >= receivedCost) {
             isOverdrawn = false;

@@ -36,6 +36,12 @@ public final class CreditAllocator {
     /** About ten payments. Renewals then cost a slow gateway one response per five, and it rarely waits during a failover. */
     private static final long MIN_STANDING_COST = 4 << 10;
 
+    /** About five payments. Thousands of gateways hold it before any has a stream, and all may use it at once. */
+    private static final long INITIAL_COST = 2 << 10;
+
+    /** From this batch interval on, rounds are as long as under high load. */
+    private static final double FULL_SHORTAGE_BATCH_MILLIS = 150;
+
     /** Several rounds, because each unit makes room for a moment. */
     private static final long SHORTAGE_MILLIS = 1000;
 
@@ -86,7 +92,7 @@ public final class CreditAllocator {
     public synchronized long getInitialLimit(int memberIndex) {
         return clock.getMonotonicMillis() < members.get(memberIndex).shortageEndMillis || detector.isOverloaded()
                 ? 0
-                : computeSharedCost();
+                : INITIAL_COST;
     }
 
     /** @param promisedLimit the highest initial limit that the gateway was told, which it may use although the limit has fallen */
@@ -120,6 +126,7 @@ public final class CreditAllocator {
         MemberCredit member = account.member;
         endGrant(account, cost);
         account.recordRequest(cost, nowMillis);
+        loopDelay.recordStep(nowMillis);
         account.receivesCredit = request != null;
         account.requestedCost = request == null ? 0 : Integer.toUnsignedLong(request.getCost());
         if (!checkShortage(account, nowMillis)) {
@@ -144,11 +151,29 @@ public final class CreditAllocator {
         return !account.isOverdrawn;
     }
 
+    /**
+     * Call in place of {@link #recordRequest} while the validator refuses every envelope. The stream gets credit for one more, which
+     * tells it why, and when that ends. More would make its gateway accept the backlog of an outage ahead of new instructions.
+     */
+    public synchronized void recordUnavailableRequest(CreditAccount account, long cost, boolean receivesCredit) {
+        endGrant(account, cost);
+        account.recordRequest(cost, clock.getMonotonicMillis());
+        account.receivesCredit = receivesCredit;
+        account.requestedCost = 0;
+        account.member.removeWaitingAccount(account);
+        account.publishLimit(account.receivedCost + 1, Credit.Supply.STANDING, loopDelay.getBatchMillis());
+    }
+
     /** Call while this validator is behind the cluster. If credit is scarce too, it grants none, because its receipts would be late. */
     public synchronized void recordLag() {
         if (hasShortage()) {
             lagEndMillis = clock.getMonotonicMillis() + SHORTAGE_MILLIS;
         }
+    }
+
+    /** @param precedingCost that of the envelopes which precede this one in the current request */
+    public synchronized boolean permitsEnvelope(CreditAccount account, long precedingCost) {
+        return account.receivedCost + precedingCost < account.promisedLimit;
     }
 
     public synchronized boolean isOverdrawn(CreditAccount account) {
@@ -193,6 +218,11 @@ public final class CreditAllocator {
         }
     }
 
+    /** See {@link org.nauset.consensus.port.EnvelopeQueue#getCpuShortage}. */
+    synchronized double getCpuShortage() {
+        return Math.min(1, loopDelay.getBatchMillis() / FULL_SHORTAGE_BATCH_MILLIS);
+    }
+
     synchronized boolean hasShortage() {
         return clock.getMonotonicMillis() < shortageEndMillis;
     }
@@ -214,7 +244,7 @@ public final class CreditAllocator {
      */
     synchronized void recordRound(ClusterLoad load, long latencyMillis) {
         long nowMillis = clock.getMonotonicMillis();
-        loopDelay.recordUnit(nowMillis);
+        loopDelay.recordStep(nowMillis);
         boolean isLoopLate = loopDelay.isLate(nowMillis);
         detector.recordLoad(load.newInstructionCount(), hasShortage(), nowMillis);
         detector.updateState(
@@ -279,10 +309,12 @@ public final class CreditAllocator {
         if (replacesInitialLimit
                 || account.supply != Credit.Supply.STANDING
                 || account.requestedCost > 0
+                || account.isBatchIntervalOutdated(loopDelay.getBatchMillis())
                 || account.limit - account.receivedCost < standingCost / 2) {
             account.publishLimit(
                     account.receivedCost + standingCost + Math.min(window.getBaseCost(), account.requestedCost),
-                    Credit.Supply.STANDING);
+                    Credit.Supply.STANDING,
+                    loopDelay.getBatchMillis());
         }
     }
 
@@ -334,7 +366,7 @@ public final class CreditAllocator {
         account.requestedCost -= cost;
         account.grantMillis = nowMillis;
         grantedAccounts.add(account);
-        account.publishLimit(account.limit + cost, getShortageSupply(member));
+        account.publishLimit(account.limit + cost, getShortageSupply(member), loopDelay.getBatchMillis());
         member.removeWaitingAccount(account);
         if (account.limit <= account.receivedCost && account.requestedCost > 0) {
             member.addWaitingAccount(account, false);
@@ -355,7 +387,7 @@ public final class CreditAllocator {
     private void reportSupply(CreditAccount account) {
         Credit.Supply supply = getShortageSupply(account.member);
         if (account.supply != supply) {
-            account.publishLimit(account.limit, supply);
+            account.publishLimit(account.limit, supply, loopDelay.getBatchMillis());
         }
     }
 

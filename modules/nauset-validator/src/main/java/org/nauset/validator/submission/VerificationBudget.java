@@ -13,6 +13,9 @@ public final class VerificationBudget {
     /** A request and its receipt each wait up to one iteration. This covers the standard load after a stall of 1 s. */
     private static final double MAX_ITERATION_NANOS = 200e6;
 
+    /** A gateway cannot refuse what it has signed against credit, so a refusal would only add a resend. This bounds an abuse. */
+    private static final double MAX_CREDITED_ITERATION_NANOS = 1500e6;
+
     /** Longer than a preemption of the thread, which slows the loop persistently; a collection pause does not. */
     private static final long MAX_SAMPLE_NANOS = 20_000_000;
 
@@ -37,16 +40,21 @@ public final class VerificationBudget {
         this.eventLoop = eventLoop;
     }
 
-    /** Whether the member may have one more signature checked, if the others keep up their use. */
-    public boolean hasRoom(int memberIndex) {
-        return (totalCount + previousTotalCount) * meanNanos < MAX_ITERATION_NANOS
+    /**
+     * Whether the member may have one more signature checked, if the others keep up their use.
+     *
+     * @param hasCredit true if the validator has permitted the envelope
+     */
+    public boolean hasRoom(int memberIndex, boolean hasCredit) {
+        double maxNanos = hasCredit ? MAX_CREDITED_ITERATION_NANOS : MAX_ITERATION_NANOS;
+        return (totalCount + previousTotalCount) * meanNanos < maxNanos
                 || counts[memberIndex] == 0
                 || meanNanos
                                 * queue.computeFairTotal(
                                         memberIndex,
                                         counts[memberIndex],
                                         index -> Math.max(counts[index], previousCounts[index]))
-                        < MAX_ITERATION_NANOS;
+                        < maxNanos;
     }
 
     public void recordVerification(int memberIndex, long durationNanos) {

@@ -253,11 +253,54 @@ final class CreditAllocatorTest {
         assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.STANDING);
 
         assertThat(allocator.tryStartLoopProbe()).isTrue();
-        runRounds(300, USUAL_ROUND_COUNT);
+        runRounds(500, USUAL_ROUND_COUNT);
 
         assertThat(stream.requestCredit(1, false).getSupply()).isEqualTo(Supply.SCARCE);
         assertThat(stream.getCredit()).isEqualTo(1);
         assertThat(allocator.getStatistics().limits()).containsExactly(Limit.CLIENT_CPU);
+    }
+
+    @Test
+    void statesABatchIntervalWithStandingCreditUntilTheEventLoopsHaveRecovered() {
+        Stream stream = new Stream(1).requestCredit(1, false);
+        assertThat(allocator.tryStartLoopProbe()).isTrue();
+        runRounds(200, USUAL_ROUND_COUNT);
+        allocator.endLoopProbe();
+
+        stream.sendPayments(1, CreditRequest.getDefaultInstance());
+        assertThat(stream.getSupply()).isEqualTo(Supply.STANDING);
+        assertThat(stream.credits.getLast().getBatchMillis()).isEqualTo(360);
+        assertThat(allocator.getCpuShortage()).isOne();
+
+        runRounds(3000, USUAL_ROUND_COUNT);
+        stream.sendPayments(1, CreditRequest.getDefaultInstance());
+        assertThat(stream.credits.getLast().getBatchMillis()).isZero();
+        assertThat(allocator.getCpuShortage()).isZero();
+    }
+
+    @Test
+    void statesNoBatchIntervalAfterAPauseOfTheProcess() {
+        Stream stream = new Stream(1);
+        assertThat(allocator.tryStartLoopProbe()).isTrue();
+        clock.advanceTime(2000);
+
+        assertThat(stream.requestCredit(1, false).credits.getLast().getBatchMillis())
+                .isZero();
+    }
+
+    @Test
+    void promisesAGatewayWithoutAStreamUnderTenPayments() {
+        assertThat(allocator.getInitialLimit(1)).isLessThan(10 * PAYMENT_COST);
+    }
+
+    @Test
+    void permitsOneEnvelopeAtATimeWhileItIsUnavailable() {
+        Stream stream = new Stream(1).requestCredit(100_000, false);
+
+        allocator.recordUnavailableRequest(stream.account, 0, true);
+        assertThat(stream.getCredit()).isOne();
+
+        assertThat(stream.requestCredit(100_000, false).getCredit()).isGreaterThan(100_000);
     }
 
     @Test

@@ -42,10 +42,23 @@ final class VerificationBudgetTest {
         assertThat(verifySignatures(1, 1_500)).isEqualTo(1_500);
     }
 
+    @Test
+    void refusesEnvelopesWithinCreditOnlyInAFarLongerIteration() {
+        verifySignatures(1, 10_000);
+        assertThat(budget.hasRoom(1, false)).isFalse();
+        assertThat(budget.hasRoom(1, true)).isTrue();
+
+        for (int count = 0; count < 15_000; count++) {
+            budget.recordVerification(1, SIGNATURE_NANOS);
+        }
+
+        assertThat(budget.hasRoom(1, true)).isFalse();
+    }
+
     /** Stops at the first refusal, and returns how many were checked. */
     private int verifySignatures(int memberIndex, int maxCount) {
         int count = 0;
-        for (; count < maxCount && budget.hasRoom(memberIndex); count++) {
+        for (; count < maxCount && budget.hasRoom(memberIndex, false); count++) {
             budget.recordVerification(memberIndex, SIGNATURE_NANOS);
         }
         return count;

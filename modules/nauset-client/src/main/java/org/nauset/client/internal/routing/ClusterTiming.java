@@ -1,6 +1,7 @@
 package org.nauset.client.internal.routing;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.api.BatchInterval;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Committee;
 
@@ -22,7 +23,13 @@ final class ClusterTiming {
     /** The range of that bound. Fast blocks do not shorten the network path, and an idle cluster makes few blocks. */
     private static final long MIN_BOUND_MILLIS = 1000;
 
-    private static final long MAX_BOUND_MILLIS = 2500;
+    private static final long MAX_BOUND_MILLIS = 5000;
+    /** The units of two honest validators reach blocks in an order that differs by up to this many. */
+    private static final int REORDERING_BLOCKS = 3;
+    /** A first receipt within this time shows no stall. */
+    private static final long MAX_FIRST_LATENCY_MILLIS = 2500;
+    /** The gateway's own delays extend the timeout by at most this. */
+    private static final long MAX_OWN_EXTENSION_MILLIS = 2000;
     /** A cluster that has made no block for this long was stalled, which is no single validator's fault. */
     private static final long STALL_MILLIS = 2000;
     /** For this long after a disruption, a backlog is expected. */
@@ -48,6 +55,13 @@ final class ClusterTiming {
     private static final double FULL_BLOCK_BYTES = 10 << 20;
 
     private static final double FULL_BLOCK_ENTRIES = 1 << 17;
+
+    /** What the delays of the gateway's own event loop call for. */
+    private final BatchInterval ownInterval = new BatchInterval();
+
+    private long previousOwnDelayMillis;
+    /** What the primary link states, or during a search the link that has last stated any. */
+    private long statedBatchMillis;
 
     private boolean isOverloaded;
     /** True if most of the links state a shortage. */
@@ -98,7 +112,30 @@ final class ClusterTiming {
                 : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
-        return (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200));
+        // A request and its receipt each wait for a late event loop.
+        long ownMillis = Math.min(MAX_OWN_EXTENSION_MILLIS, 2 * ownInterval.getExcessDelayMillis());
+        return ownMillis
+                + (long) Math.max(minMillis, Math.min(maxMillis, factor * latencyMillis + 200) + statedBatchMillis);
+    }
+
+    /** By how much a copy at one honest validator may overtake a copy at another. */
+    long getReorderingMillis() {
+        return (long) Math.max(MIN_TIMEOUT_MILLIS, REORDERING_BLOCKS * blockIntervalMillis);
+    }
+
+    void setStatedBatchMillis(long batchMillis) {
+        statedBatchMillis = batchMillis;
+    }
+
+    /** A collection pause delays a single task, so only two late ones in a row count. */
+    void recordOwnDelay(long delayMillis, long nowMillis) {
+        ownInterval.recordDelay(Math.min(previousOwnDelayMillis, delayMillis), nowMillis);
+        previousOwnDelayMillis = delayMillis;
+    }
+
+    /** The interval between requests while the validator or the gateway lacks CPU time, and otherwise 0. */
+    long getShortageBatchMillis() {
+        return Math.max(statedBatchMillis, ownInterval.getMillis());
     }
 
     void setCreditState(boolean isOverloaded, boolean lacksCredit) {
@@ -160,7 +197,7 @@ final class ClusterTiming {
     /** @param waitedMillis the age of the oldest open envelope */
     void recordBlock(BlockHeader header, long waitedMillis, long nowMillis) {
         double unexplainedMillis = newestHeader == null
-                ? (double) (waitedMillis - MAX_BOUND_MILLIS)
+                ? (double) (waitedMillis - MAX_FIRST_LATENCY_MILLIS)
                 : nowMillis - receiptMillis - (header.height() - newestHeader.height()) * blockIntervalMillis;
         if (waitedMillis > STALL_MILLIS && unexplainedMillis > STALL_MILLIS) {
             stallEndMillis = nowMillis;

@@ -96,9 +96,15 @@ final class CreditRequester {
      * Call after the links have taken their envelopes. Returns when to call it again.
      *
      * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
+     * @param batchMillis see {@link ClusterTiming#getShortageBatchMillis}. Grants take about that much longer.
      */
     long requestCredit(
-            long waitingCost, long waitedMillis, boolean hasPriority, @Nullable Link primary, long nowMillis) {
+            long waitingCost,
+            long waitedMillis,
+            boolean hasPriority,
+            @Nullable Link primary,
+            long batchMillis,
+            long nowMillis) {
         List<Link> candidates = new ArrayList<>(0);
         int openCount = 0;
         for (Link link : pool.getLinks()) {
@@ -125,7 +131,7 @@ final class CreditRequester {
                 .setCost(Ints.saturatedCast(Longs.max(MIN_REQUEST_COST, waitingCost, recentCost.getSum(nowMillis))))
                 .setHasPriority(hasPriority)
                 .build();
-        long hedgeMillis = isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS;
+        long hedgeMillis = batchMillis + (isSuspected ? OVERLOAD_HEDGE_MILLIS : HEDGE_MILLIS);
         // Only a wait without progress shows that the asked links do not suffice.
         // A suspicion is put to all links, because two may be liars.
         boolean isPolling = isSuspected && !overload.isOverloaded(nowMillis);

@@ -5,8 +5,8 @@ public final class FlowParameters {
     /** An instruction that has waited this long for admission is overdue. Validators need the rest of the promised latency. */
     public static final long ADMISSION_MILLIS = 1000;
 
-    /** The same under overload, in which nearly every instruction waits for all of this time, and validators need longer. */
-    public static final long OVERLOAD_ADMISSION_MILLIS = 600;
+    /** The same under overload, in which validators need longer. */
+    static final long OVERLOAD_ADMISSION_MILLIS = 600;
 
     /** Without an overload, an instruction waits this long for admission, which outlasts a restart of the cluster. */
     public static final long MAX_ADMISSION_MILLIS = 30_000;

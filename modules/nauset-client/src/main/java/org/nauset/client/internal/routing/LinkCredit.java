@@ -1,6 +1,7 @@
 package org.nauset.client.internal.routing;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.api.BatchInterval;
 import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -16,6 +17,7 @@ final class LinkCredit {
     /** When the validator last stated the supply. */
     private long updateMillis = ClusterTiming.DISTANT_PAST;
 
+    private long batchMillis;
     private long retryMillis = ClusterTiming.DISTANT_PAST;
     private CreditRequest nextRequest = CreditRequest.getDefaultInstance();
     private boolean isRequestDue;
@@ -34,9 +36,15 @@ final class LinkCredit {
         return limit - sentCost;
     }
 
-    /** True for standing credit, and for a grant that has followed its request quickly. */
+    /** True for standing credit, and for a grant that has followed its request quickly and states no overload. */
     boolean isPrompt() {
-        return isStanding() || updateMillis - firstRequestMillis <= FlowParameters.PROMPT_GRANT_MILLIS;
+        return isStanding()
+                || (supply != Credit.Supply.OVERLOADED
+                        && updateMillis - firstRequestMillis <= FlowParameters.PROMPT_GRANT_MILLIS);
+    }
+
+    long getBatchMillis() {
+        return batchMillis;
     }
 
     boolean isStanding() {
@@ -89,9 +97,17 @@ final class LinkCredit {
         }
     }
 
+    /** Call if a validator that knows credit has no status to give. Its reply to the first envelope states the limit. */
+    void recordMissingStatus() {
+        if (isUnlimited() && !hasStream) {
+            limit = 1;
+        }
+    }
+
     void recordCredit(Credit credit, long nowMillis) {
         limit = credit.getLimit();
         supply = credit.getSupply();
+        batchMillis = Math.min(BatchInterval.MAX_MILLIS, Integer.toUnsignedLong(credit.getBatchMillis()));
         updateMillis = nowMillis;
         hasOpenRequest = hasOpenRequest && !hasCredit();
     }

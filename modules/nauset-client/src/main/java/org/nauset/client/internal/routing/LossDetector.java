@@ -69,7 +69,7 @@ final class LossDetector {
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
         long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
         if (!isOrdered && isProbablyLost(oldest)) {
-            timeoutMillis = Math.min(timeoutMillis, ClusterTiming.MIN_TIMEOUT_MILLIS);
+            timeoutMillis = Math.min(timeoutMillis, timing.getReorderingMillis());
         }
         return Math.min(
                 computeStreamDeadlineMillis(link),
@@ -217,8 +217,8 @@ final class LossDetector {
     /** Such a copy does not wait for a timeout that slow blocks have inflated. */
     private boolean isProbablyLost(EnvelopeCopy copy) {
         boolean isOvertaken = includedSentMillis - copy.sentMillis
-                >= ClusterTiming.MIN_TIMEOUT_MILLIS + copy.link.getRoundTripMillis() / 2;
-        boolean isLinkSilent = timing.getReceiptMillis() - copy.link.progressMillis > ClusterTiming.MIN_TIMEOUT_MILLIS;
+                >= timing.getReorderingMillis() + copy.link.getRoundTripMillis() / 2;
+        boolean isLinkSilent = timing.getReceiptMillis() - copy.link.progressMillis > timing.getReorderingMillis();
         return selector.hasLostSearch(copy)
                 || (isOvertaken
                         && isLinkSilent

@@ -95,17 +95,20 @@ final class OverloadMonitor {
                 != null;
     }
 
-    /** Whether at least two links state such a supply, and more than state another. Faulty and lagging ones do not count. */
+    /**
+     * Whether at least two links state such a supply, and more than state another. Lagging ones do not count. Faulty ones count only
+     * in favor, because an overload makes honest links look faulty, and a censor states standing credit.
+     */
     static boolean hasMajority(LinkPool pool, Predicate<Credit.Supply> filter, long nowMillis) {
         int matchCount = 0;
         int otherCount = 0;
         for (Link link : pool.getLinks()) {
-            Credit.Supply supply = link.getState() == Link.State.FAULTY || link.credit.isLagging(nowMillis)
+            Credit.Supply supply = link.credit.isLagging(nowMillis)
                     ? null
                     : link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
             if (supply != null && filter.test(supply)) {
                 matchCount++;
-            } else if (supply != null) {
+            } else if (supply != null && link.getState() != Link.State.FAULTY) {
                 otherCount++;
             }
         }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.Delivery;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.Credit;
@@ -126,11 +127,24 @@ public final class Router {
 
     /** How long to collect the instructions of the next request. */
     public long computeFlushIntervalMillis(long nowMillis) {
-        return overload.isOverloaded(nowMillis)
+        long loadMillis = overload.isOverloaded(nowMillis)
                 ? FlowParameters.OVERLOAD_FLUSH_MILLIS
                 : Math.max(
                         timing.computeBatchingMillis(),
                         requester.isSurge(nowMillis) ? FlowParameters.SURGE_FLUSH_MILLIS : 0);
+        return Math.max(loadMillis, timing.getShortageBatchMillis());
+    }
+
+    /** For how long an instruction that waits for admission is timely. */
+    public long computeTimelyMillis(long nowMillis) {
+        return Math.max(
+                timing.getShortageBatchMillis() + FlowParameters.PROMPT_GRANT_MILLIS,
+                isOverloaded(nowMillis) ? FlowParameters.OVERLOAD_ADMISSION_MILLIS : FlowParameters.ADMISSION_MILLIS);
+    }
+
+    /** @param delayMillis by how much a timer of the owner was late */
+    public void recordOwnDelay(long delayMillis, long nowMillis) {
+        timing.recordOwnDelay(delayMillis, nowMillis);
     }
 
     /** See {@link RequestSender#isSigningLate}. */
@@ -207,7 +221,9 @@ public final class Router {
                 timing.getTimeoutMillis(),
                 nowMillis);
         if ((silenceMillis >= timing.getTimeoutMillis() && !pool.expectsAnswer(timing.getTimeoutMillis(), nowMillis))
-                || pool.findNearest(Link::isReady) == null) {
+                || pool.findNearest(link ->
+                                link.isReady() && link.computeSilenceMillis(nowMillis) < timing.getTimeoutMillis())
+                        == null) {
             sendQueued(true, nowMillis);
         }
         if (pool.isNewInResponsiveCluster()) {
@@ -411,6 +427,7 @@ public final class Router {
                 waitedMillis,
                 next != null && next.hasPriority(),
                 selector.findPrimary(),
+                timing.getShortageBatchMillis(),
                 nowMillis);
         boolean awaitsClaims = waitedMillis >= 0 && waitedMillis < FlowParameters.CLAIM_WAIT_MILLIS;
         return Longs.min(
@@ -549,6 +566,8 @@ public final class Router {
             pool.recordStatus(link, nowMillis);
             if (status != null) {
                 link.credit.recordStatus(status, nowMillis);
+            } else if (directory.getCommittee().getWireFormat() != WireFormat.V1) {
+                link.credit.recordMissingStatus();
             }
             if (isNew
                     && (!hasHadReadyLink
@@ -575,9 +594,11 @@ public final class Router {
             link.inputMillis = nowMillis;
             if (response.hasCredit()) {
                 link.credit.recordCredit(response.getCredit(), nowMillis);
+                Link primary = selector.findPrimary();
+                timing.setStatedBatchMillis((primary == null ? link : primary).credit.getBatchMillis());
                 if (link.credit.isLagging(nowMillis)) {
                     selector.leaveLink(link);
-                } else if (link.credit.isStanding() && link.equals(selector.findPrimary())) {
+                } else if (link.credit.isStanding() && link.equals(primary)) {
                     requester.clearSuspicion();
                 }
             }

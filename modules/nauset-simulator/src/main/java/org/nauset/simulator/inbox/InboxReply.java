@@ -19,6 +19,7 @@ import org.nauset.validator.api.InboxLookup;
  *
  * @param error what ends the stream after slices, or null if it would stay open
  * @param storedHeights the validator's readable blocks after the lookups
+ * @param logHeights those of storedHeights that are not only in the archive
  */
 record InboxReply(
         CertifiedBlock newest,
@@ -26,7 +27,8 @@ record InboxReply(
         List<InboxSlice> slices,
         @Nullable ApiError error,
         @Nullable List<KeyPublication> directory,
-        LongRanges storedHeights) {
+        LongRanges storedHeights,
+        LongRanges logHeights) {
     /** Returns null if the validator is down, paused or without a block, or stops during the request. */
     static @Nullable InboxReply request(
             SimulatedValidator validator, int memberIndex, long fromOrdinal, int maxSliceCount) {
@@ -65,6 +67,7 @@ record InboxReply(
                 slices,
                 error,
                 process.getRegistry().findPublications(newest.getHeader().directoryDigest()),
-                process.getArchive().getStoredHeights());
+                process.getArchive().getStoredHeights(),
+                process.getArchive().getLogHeights());
     }
 }

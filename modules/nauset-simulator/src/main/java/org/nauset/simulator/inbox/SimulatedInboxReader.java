@@ -108,6 +108,11 @@ public final class SimulatedInboxReader {
             return;
         }
         checkDirectory(reply);
+        reply.slices().stream()
+                .map(slice -> slice.getHeader().height())
+                .filter(height -> reply.storedHeights().contains(height)
+                        && !reply.logHeights().contains(height))
+                .forEach(_ -> context.coverage().incrementCount("inbox_slices_from_archive"));
         try {
             acceptSlices(reply.slices().isEmpty() ? List.of() : lie.alterSlices(reply.slices(), random));
             if (reply.head() != null) {

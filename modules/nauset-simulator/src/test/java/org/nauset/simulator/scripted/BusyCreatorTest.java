@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;
@@ -67,6 +68,22 @@ class BusyCreatorTest {
             }
             cluster.runFor(10);
         }
+
+        assertThat(computeLagRounds()).isLessThan(15);
+    }
+
+    /**
+     * A known issue: four flooders leave the busy validator a fifth of the pacer's rate, and the fifth liar completes every quorum
+     * without it.
+     */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void floodersDelayNoBusyCreatorThatNoQuorumNeeds() {
+        startCluster(16);
+        IntStream.range(11, 15).forEach(index -> cluster.simulation.getNetwork().changeStallCount(index, 15, 1));
+        startLiars(11, List.of(10, 10, 10, 10, 0), 10);
+
+        cluster.runByteLoad(2000, 6000, List.of(BUSY_INDEX));
 
         assertThat(computeLagRounds()).isLessThan(15);
     }

@@ -33,7 +33,8 @@ ADDED_INDEX = VALIDATOR_COUNT
 REMOVED_INDEX = 3
 REPLACED_INDEX = 2
 DATABASE_PORT_OFFSET = 3 * (ADDED_INDEX + 1)
-HTTP_GATEWAY_COUNT = 3
+# One per validator for `submit`, three for HTTP gateways, and the last for an overlooked client.
+GATEWAY_COUNT = VALIDATOR_COUNT + 4
 
 
 class HttpGateway:
@@ -87,7 +88,7 @@ def count_in_logs(text: str) -> int:
 
 def run_earlier_releases(cluster: Cluster, releases: list[str]) -> None:
     """The first creates the cluster. Each orders payments in its newest protocol version, and the last keeps running."""
-    sizes = f"--validators {VALIDATOR_COUNT} --gateways {VALIDATOR_COUNT + HTTP_GATEWAY_COUNT + 1}"
+    sizes = f"--validators {VALIDATOR_COUNT} --gateways {GATEWAY_COUNT}"
     run_nauset(releases[0], f"cluster init --dir . --base-port {cluster.base_port} {sizes}")
     # From release 0.2.0 on, a new cluster activated its version by itself.
     cluster.epoch = min(1, PROTOCOL_VERSIONS[releases[0]] - 1)
@@ -216,8 +217,7 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
         print(f"journal={gateway.name} pending_payment_count={count} pause_seconds={pause_seconds:.1f}", flush=True)
     check_equal("a journal had pending payments", any(pending_counts), True)
     # An overlooked client pays nothing.
-    config_file = f"gateways/{VALIDATOR_COUNT + HTTP_GATEWAY_COUNT}.toml"
-    cluster.run_command(f"submit --config {config_file} --timeout-seconds 3", "nauset", PREVIOUS)
+    cluster.run_command(f"submit --config gateways/{GATEWAY_COUNT - 1}.toml --timeout-seconds 3", "nauset", PREVIOUS)
 
 
 def check_downgrade_is_refused(cluster: Cluster) -> None:
@@ -294,7 +294,8 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
         cluster.restart_validator(1, CURRENT, "data", "keys/epochs")
     cluster.finish_clients()
     revoked_members = [entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"]
-    check_equal("revoked_members", revoked_members, [] if REMOVED_INDEX in cluster.validators else [REMOVED_INDEX])
+    gateway_members = [index % VALIDATOR_COUNT for index in range(GATEWAY_COUNT)]
+    check_equal("revoked_members", revoked_members, [member for member in gateway_members if member not in cluster.validators])
     cluster.check_validators([CURRENT])
     cluster.audit_validators()
 

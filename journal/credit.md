@@ -1,7 +1,7 @@
 # Credit
 
 Validators grant credit, and gateways sign only against it. [The asynchronous client](#the-asynchronous-client) is the product, and
-[What remains now](#what-remains-now) lists its misses.
+[What remains now](#what-remains-now) lists its misses. [batch-interval.md](batch-interval.md) continues it for a shortage of CPU time.
 
 **The sections from "The design" to "What remains" describe a synchronous client that it has replaced.** That client ended the collapse under overload, but it refused
 instructions in slow rounds, which release 0.3.0 does not. "The patch" there is `journal/credit-client.patch` of commit `5d2f49e1`, from which the product grew.

@@ -182,4 +182,5 @@ These record results, and decide nothing that a later entry could replace. The r
 | [gateway-and-reader-review](gateway-and-reader-review.md) | A test of credit, sealing and the readers |
 | [review-acknowledged-parents](review-acknowledged-parents.md) | Reviews of the liveness argument |
 | [review-sealing](review-sealing.md) | A review of sealing |
+| [inbox-and-acknowledgement-trial](inbox-and-acknowledgement-trial.md) | Both mechanisms across pruning, epochs, recovery and an upgrade |
 | [review-checkers](review-checkers.md) | Whether the fault checkers are still as strict |

@@ -279,7 +279,10 @@ public final class ConsensusCore implements EpochCore {
         }
         switch (verified.getMessage()) {
             case UnitMessage message -> receiveUnit(peer, message, verified.getUnit());
-            case PipelinedPayload _ -> pipelinedUnits.recordPayload(peer, verified.getPayload());
+            case PipelinedPayload _ -> {
+                pipelinedUnits.recordPayload(peer, verified.getPayload());
+                acknowledgements.handlePipelinedPayload(peer, verified.getPayload());
+            }
             case PipelinedHeader(SignedHeader header) -> {
                 VerifiedUnit unit = pipelinedUnits.completeUnit(peer, header);
                 if (unit != null) {

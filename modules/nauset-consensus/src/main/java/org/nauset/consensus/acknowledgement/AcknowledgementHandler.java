@@ -9,6 +9,7 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.VerifiedPayload;
 import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.consensus.port.PeerNetwork;
@@ -140,6 +141,12 @@ public final class AcknowledgementHandler {
         } else {
             processUnit(state);
         }
+    }
+
+    public void handlePipelinedPayload(int creator, VerifiedPayload payload) {
+        classifier.recordPipelinedPayload(
+                creator,
+                new UnitSize(payload.encoded().getLength(), payload.envelopes().size()));
     }
 
     public void acknowledgeUnit(UnitReference unit) {

@@ -30,6 +30,10 @@ final class SizeBudget {
 
         int newestSize;
         boolean isNewestPlausible;
+        /** The quorum round at the arrival of its newest pipelined payload. */
+        long pipelinedRound = Long.MIN_VALUE;
+
+        int pipelinedSize;
         long deliveredRound;
         double deliveredSize;
     }
@@ -68,6 +72,15 @@ final class SizeBudget {
         return !creator.isNewestPlausible
                 || (isSuspected && size > NEAR_FACTOR * scale.smallSize())
                 || (!isSmall(size) && exceedsShare(size, quorumRound));
+    }
+
+    /**
+     * The payload counts towards the median at once. After a slow round, the units of creators that do not pipeline would otherwise be
+     * compared with the payloads of the round before.
+     */
+    void recordPipelinedPayload(int creatorIndex, int size, long quorumRound) {
+        creators[creatorIndex].pipelinedRound = quorumRound;
+        creators[creatorIndex].pipelinedSize = size;
     }
 
     /** True if size is ordinary, or near the ordinary size or the creator's delivered size. */
@@ -127,7 +140,8 @@ final class SizeBudget {
         int currentCount = 0;
         for (Creator creator : creators) {
             if (isCurrent(creator, quorumRound)) {
-                sizes[currentCount++] = creator.newestSize;
+                sizes[currentCount++] = Math.max(
+                        creator.newestSize, creator.pipelinedRound >= quorumRound - 1 ? creator.pipelinedSize : 0);
             }
         }
         int sizeCount = Math.max(currentCount, quorumSize);

@@ -49,6 +49,11 @@ final class UnitClassifier {
                 recordSize(bytes, creator, size.payloadBytes()), recordSize(envelopes, creator, size.envelopeCount()));
     }
 
+    void recordPipelinedPayload(int creator, UnitSize size) {
+        bytes.recordPipelinedPayload(creator, size.payloadBytes(), graph.getQuorumRound());
+        envelopes.recordPipelinedPayload(creator, size.envelopeCount(), graph.getQuorumRound());
+    }
+
     /** True if, by the present sizes, at most the budget keeps such a unit from being light. */
     boolean isPlausible(int creator, UnitSize size) {
         boolean isSuspected = isSuspected(creator);

@@ -26,7 +26,9 @@ public final class LoadEstimator {
     private long newInstructionCount;
     private long newPayloadBytes;
     private long updateMillis;
-    /** From 0 at the threshold to 1 at twice the threshold, at least the CPU shortage, and 1 during the warm-up. */
+    /** From 0 at the threshold to 1 at twice the threshold. */
+    private double loadFraction;
+    /** The same, but at least the CPU shortage, and 1 during the warm-up. */
     private double delayFraction;
     /** The time in which the (f + 1)-th busiest creator reaches MAX_FILL_FRACTION. */
     private double fillMillis;
@@ -58,7 +60,7 @@ public final class LoadEstimator {
         int quorumSize = committee.getQuorumSize();
         double rate = Arrays.stream(decayAndSortRates(instructionRates, decayFactor), 0, quorumSize)
                 .sum();
-        double loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
+        loadFraction = Math.clamp(rate / settings.highLoad().thresholdPerSecond() - 1, 0, 1);
         long warmUpMillis = settings.highLoad().warmUpMillis();
         delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : Math.max(loadFraction, cpuShortage);
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
@@ -79,8 +81,17 @@ public final class LoadEstimator {
     }
 
     long getRoundIntervalMillis() {
+        return computeIntervalMillis(delayFraction);
+    }
+
+    /** What the load has added to the configured round interval. */
+    long getAddedIntervalMillis() {
+        return computeIntervalMillis(loadFraction) - settings.roundIntervalMillis();
+    }
+
+    private long computeIntervalMillis(double fraction) {
         long minMillis = settings.roundIntervalMillis();
-        double millis = minMillis + delayFraction * (settings.highLoad().roundIntervalMillis() - minMillis);
+        double millis = minMillis + fraction * (settings.highLoad().roundIntervalMillis() - minMillis);
         return Math.max(minMillis, Math.round(Math.min(millis, fillMillis)));
     }
 

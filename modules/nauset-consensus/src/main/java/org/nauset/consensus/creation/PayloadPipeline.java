@@ -20,8 +20,12 @@ import org.nauset.protocol.unit.UnitPayload;
  * docs/protocol.md#pipelined-payloads and journal/pipelined-payloads.md.
  */
 public final class PayloadPipeline {
-    /** Pipelining adds a round to an envelope's latency, and saves this time in each of about five. */
-    private static final double MIN_TRANSMISSION_MILLIS = 24;
+    /** Pipelining adds a round to an envelope's latency, so it begins only when the copies take this part of a round. */
+    private static final double START_ROUND_FRACTION = 1.0 / 3;
+    /** The bounds of that time. A shorter one may be jitter, and a longer burst overflows common queues. */
+    private static final double MIN_START_MILLIS = 24;
+
+    private static final double MAX_START_MILLIS = 45;
     /** Pipelining makes rounds faster and payloads smaller, so it continues down to this part of that time. */
     private static final double CONTINUATION_FRACTION = 0.4;
     /** It ends after this time without such a payload. */
@@ -30,8 +34,11 @@ public final class PayloadPipeline {
     private static final long PAYLOAD_DELAY_MILLIS = 6;
     /** The uplink's queue takes the copies of this time. */
     private static final double BURST_MILLIS = 15;
-    /** Pacing lasts at most this part of the estimate and of the previous round, or it would confirm any estimate and keep rounds slow. */
+    /** Pacing lasts at most this part of the previous round, so a low estimate cannot keep the rounds slow. */
     private static final double PACING_FRACTION = 0.8;
+
+    /** Pacing itself spreads the copies. On an uplink that could send them faster, this factor shortens it from round to round. */
+    private static final double SPREAD_FRACTION = 0.9;
 
     private static final double MAX_PACING_MILLIS = 400;
 
@@ -39,6 +46,9 @@ public final class PayloadPipeline {
     public interface Uplink {
         /** How long the copies of a payload take to leave; 0 unless peers have measured a queue. */
         double estimateTransmissionMillis(int payloadBytes);
+
+        /** The time between the arrivals of the first and the last copy, by recent probes. */
+        double estimateSpreadMillis(int payloadBytes);
 
         /**
          * Follows the broadcast of each own unit.
@@ -66,7 +76,7 @@ public final class PayloadPipeline {
     private long endMillis = Long.MIN_VALUE;
     private long sendMillis = Long.MAX_VALUE;
     private long takenMillis;
-    private double takeIntervalMillis;
+    private long takeIntervalMillis;
     private @Nullable PacedBroadcast broadcast;
 
     public PayloadPipeline(CoreContext context, Uplink uplink) {
@@ -92,23 +102,27 @@ public final class PayloadPipeline {
 
     /** False if the next unit takes the staged content, and nothing may replace that. */
     boolean acceptsContent(boolean mayStage) {
-        return isEmpty() || (mayStage && context.getNowMillis() < endMillis);
+        return isEmpty() || (mayStage && isActive());
     }
 
     /**
      * Returns the content of the next unit.
      *
      * @param taken empty unless {@link #acceptsContent} was true
+     * @param addedIntervalMillis by how much a high load has lengthened the round interval. Copies leave in that time without delaying
+     *     a round.
      */
-    UnitContent exchangeContent(UnitContent taken, boolean mayStage) {
+    UnitContent exchangeContent(UnitContent taken, boolean mayStage, long addedIntervalMillis) {
         long nowMillis = context.getNowMillis();
-        takeIntervalMillis = (double) (nowMillis - takenMillis);
+        boolean wasActive = isActive();
+        takeIntervalMillis = nowMillis - takenMillis;
         takenMillis = nowMillis;
-        double minMillis = MIN_TRANSMISSION_MILLIS * (nowMillis < endMillis ? CONTINUATION_FRACTION : 1);
+        double startMillis = Math.clamp(START_ROUND_FRACTION * takeIntervalMillis, MIN_START_MILLIS, MAX_START_MILLIS);
+        double minMillis = startMillis * (wasActive ? CONTINUATION_FRACTION : 1) + addedIntervalMillis;
         if (mayStage && uplink.estimateTransmissionMillis(taken.sumFrameBytes()) >= minMillis) {
             endMillis = nowMillis + HOLD_MILLIS;
         }
-        if (isEmpty() && !(mayStage && nowMillis < endMillis)) {
+        if (isEmpty() && !(mayStage && (wasActive || isActive()))) {
             return taken;
         }
         UnitContent previous = staged;
@@ -145,6 +159,11 @@ public final class PayloadPipeline {
         return sendMillis;
     }
 
+    /** A slow round must not end pipelining. Units would then be empty and double in turn, and the low median would make them heavy. */
+    private boolean isActive() {
+        return takenMillis < endMillis;
+    }
+
     private PacedBroadcast createBroadcast(long nowMillis) {
         Bytes payload = UnitPayload.encode(context.cluster().getCommittee(), 0, 0, null, staged.frames());
         sentPayload = payload;
@@ -155,11 +174,13 @@ public final class PayloadPipeline {
                 .map(offset -> (context.getOwnIndex() + offset) % context.getValidatorCount())
                 .filter(peer -> network.getSendCapacityBytes(peer) > 0)
                 .toArray();
-        double excessMillis = uplink.estimateTransmissionMillis(payload.getLength()) - BURST_MILLIS;
+        double excessMillis = Math.min(
+                uplink.estimateTransmissionMillis(payload.getLength()) - BURST_MILLIS,
+                SPREAD_FRACTION * uplink.estimateSpreadMillis(payload.getLength()));
         return new PacedBroadcast(
                 List.of(new PipelinedPayload(payload), uplink.createProbe(payload.getLength())),
                 peers,
                 nowMillis,
-                Math.clamp(PACING_FRACTION * Math.min(excessMillis, takeIntervalMillis), 0, MAX_PACING_MILLIS));
+                Math.clamp(Math.min(excessMillis, PACING_FRACTION * takeIntervalMillis), 0, MAX_PACING_MILLIS));
     }
 }

@@ -240,7 +240,10 @@ public final class UnitCreator {
                 round, strongParents, weakParents, time, isHolding || !pipeline.acceptsContent(mayStage));
         UnitContent content = isHolding
                 ? UnitContent.EMPTY
-                : pipeline.exchangeContent(UnitContent.mergeEnvelopes(envelopes, committee.parameters()), mayStage);
+                : pipeline.exchangeContent(
+                        UnitContent.mergeEnvelopes(envelopes, committee.parameters()),
+                        mayStage,
+                        load.getAddedIntervalMillis());
         List<Bytes> frames = nonceRoot == null ? content.frames() : List.of(UnitPayload.encodeNonceFrame(nonceRoot));
         Bytes payload = UnitPayload.encode(committee, time.timestampMillis(), time.clockMillis(), record, frames);
         ParsedPayload parsedPayload = ParsedPayload.parse(payload, committee);

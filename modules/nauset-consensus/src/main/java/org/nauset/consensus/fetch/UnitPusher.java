@@ -29,6 +29,12 @@ final class UnitPusher {
     /** Pushing stops at this debt, so that the peer's requests are still answered. */
     private static final long MAX_DEBT_BYTES = FetchServer.BURST_BYTES / 4;
 
+    /**
+     * The copies of one pushed variant, which take 20 ms of 1 Gbit/s. Every validator pushes, and most peers hold the variant already, so a
+     * larger one is only fetched.
+     */
+    private static final long MAX_VARIANT_COPY_BYTES = 2_500_000;
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final AlertSender alertSender;
@@ -86,7 +92,9 @@ final class UnitPusher {
         BitSet certifiedPeers = new BitSet();
         for (UnitReference variant : variants) {
             AdmittedUnit unit = variant.round() >= lowestRound ? graph.findUnit(variant) : null;
-            if (unit == null || !graph.isCached(unit)) {
+            if (unit == null
+                    || !graph.isCached(unit)
+                    || (long) unit.getPayloadBytes() * context.getValidatorCount() > MAX_VARIANT_COPY_BYTES) {
                 continue;
             }
             UnitMessage message = new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit));

@@ -131,6 +131,11 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue implements 
     }
 
     @Override
+    public double estimateSpreadMillis(int payloadBytes) {
+        return reports.computeSpreadMillis((long) payloadBytes * budget.getRecipientCount());
+    }
+
+    @Override
     public boolean isProbeDue(int payloadBytes) {
         return context.getNowMillis() >= nextProbeMillis
                 || needsCurrentEstimate()
@@ -296,8 +301,7 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue implements 
 
     /** The estimate of the uplink may be only a lower bound. Returns 0 before the first one. */
     private double computeMaxTransmissionMillis(int payloadBytes) {
-        long bytesPerSecond = reports.getUplinkBytesPerSecond();
-        return bytesPerSecond == 0 ? 0 : 1000.0 * payloadBytes * budget.getRecipientCount() / bytesPerSecond;
+        return reports.computeTransmissionMillis((long) payloadBytes * budget.getRecipientCount());
     }
 
     private boolean needsCurrentEstimate() {

@@ -19,12 +19,19 @@ final class PeerReports {
     /** No cluster runs on less. A lower estimate comes from a changed route or a suspended host, and would forward single envelopes. */
     private static final long MIN_BYTES_PER_SECOND = 250_000;
 
+    /** The peak is the highest estimate of the last two such periods. */
+    private static final long PEAK_PERIOD_MILLIS = 10_000;
+
     private final int faultBound;
     private final long configuredBytesPerSecond;
     private final @Nullable ForwardingAllowance[] reports;
     private final long[] receivedMillis;
     private boolean hasNewReport;
     private long estimatedBytesPerSecond;
+    private long peakPeriodEndMillis = Long.MIN_VALUE;
+    private long peakBytesPerSecond;
+    private long previousPeakBytesPerSecond;
+    private double spreadSecondsPerByte;
     private long drainMillis;
     private long maxAllowanceBytesPerSecond;
 
@@ -62,6 +69,8 @@ final class PeerReports {
             double secondsPerByte = 2.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]);
             estimatedBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, (long) (1 / secondsPerByte));
             drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - lowRank];
+            updatePeak(nowMillis);
+            spreadSecondsPerByte = 3 * (1.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]));
         }
         maxAllowanceBytesPerSecond = reportCount == 0 ? 0 : sortValues(ForwardingAllowance::bytesPerSecond)[highRank];
     }
@@ -76,6 +85,24 @@ final class PeerReports {
         return configuredBytesPerSecond > 0 || drainMillis >= MIN_SIGNIFICANT_DRAIN_MILLIS;
     }
 
+    /**
+     * How long the uplink needs for sizeBytes at the peak estimate; 0 before the first one. A stalled processor delays probes too, so
+     * pacing by the present estimate would multiply each stall.
+     */
+    double computeTransmissionMillis(long sizeBytes) {
+        long bytesPerSecond = configuredBytesPerSecond > 0
+                ? configuredBytesPerSecond
+                : Math.max(peakBytesPerSecond, previousPeakBytesPerSecond);
+        return bytesPerSecond == 0 ? 0 : 1000.0 * sizeBytes / bytesPerSecond;
+    }
+
+    /** The time from the first copy's arrival to the last one's. Unlike the estimate, it omits the delays that all copies share. */
+    double computeSpreadMillis(long sizeBytes) {
+        return configuredBytesPerSecond > 0
+                ? computeTransmissionMillis(sizeBytes)
+                : 1000 * spreadSecondsPerByte * sizeBytes;
+    }
+
     /** The longest transmission time that the measurements support; 0 unless the uplink is known. */
     double getMaxExtrapolatedMillis() {
         if (configuredBytesPerSecond > 0) {
@@ -88,6 +115,15 @@ final class PeerReports {
     long getAllowanceBytesPerSecond(int peer) {
         ForwardingAllowance report = reports[peer];
         return report == null ? 0 : Math.min(report.bytesPerSecond(), maxAllowanceBytesPerSecond);
+    }
+
+    private void updatePeak(long nowMillis) {
+        if (nowMillis >= peakPeriodEndMillis) {
+            peakPeriodEndMillis = nowMillis + PEAK_PERIOD_MILLIS;
+            previousPeakBytesPerSecond = peakBytesPerSecond;
+            peakBytesPerSecond = 0;
+        }
+        peakBytesPerSecond = Math.max(peakBytesPerSecond, estimatedBytesPerSecond);
     }
 
     private long[] sortValues(ToLongFunction<ForwardingAllowance> getter) {

@@ -63,6 +63,34 @@ class UplinkEstimateTest {
     }
 
     @Test
+    void stallRaisesTheTransmissionTimeOnlyIfItLasts() {
+        IntStream.range(0, PEER_COUNT).forEach(peer -> recordMeasurement(peer, DRAIN_MILLIS, 60));
+        reports.updateEstimate(0);
+        ForwardingAllowance stalledReport = new ForwardingAllowance(0, UPLINK_BYTES_PER_SECOND / 4, 4 * DRAIN_MILLIS);
+
+        for (long nowMillis = 1000; nowMillis <= 20_000; nowMillis += 1000) {
+            assertThat(reports.computeTransmissionMillis(UNIT_BYTES)).isBetween(36.0, 44.0);
+            for (int peer = 0; peer < PEER_COUNT; peer++) {
+                reports.recordReport(peer, stalledReport, nowMillis);
+            }
+            reports.updateEstimate(nowMillis);
+        }
+
+        assertThat(reports.computeTransmissionMillis(UNIT_BYTES)).isBetween(150.0, 170.0);
+    }
+
+    @Test
+    void spreadOmitsTheDelayThatAllCopiesShare() {
+        IntStream.range(0, PEER_COUNT)
+                .forEach(peer -> recordMeasurement(peer, 100 + DRAIN_MILLIS * (peer + 1) / PEER_COUNT, 200));
+
+        reports.updateEstimate(0);
+
+        assertThat(reports.computeTransmissionMillis(UNIT_BYTES)).isGreaterThan(130);
+        assertThat(reports.computeSpreadMillis(UNIT_BYTES)).isBetween(32.0, 44.0);
+    }
+
+    @Test
     void anyProbesGiveAValidReply() {
         ProbeMeter meter = new ProbeMeter();
         for (long sentMillis : new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0, Long.MAX_VALUE}) {

@@ -204,7 +204,8 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 .withRoundIntervals(
                         options.settings().roundIntervalMillis(),
                         options.settings().idleRoundIntervalMillis())
-                .withTuning(options.settings().tuning());
+                .withTuning(options.settings().tuning())
+                .withHighLoad(options.settings().highLoad());
         EpochRunner runner = new EpochRunner(
                 cluster.getGenesis(),
                 cluster.keys.clusterContext().getSchemes(),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.nauset.consensus.port.CoreTuning;
+import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.ProcessTiming;
@@ -27,6 +28,7 @@ final class ClusterScript {
     long seed = 1;
     int maxUnitBytes = 512 << 10;
     CoreTuning tuning = CoreTuning.DEFAULTS;
+    HighLoadTuning highLoad = HighLoadTuning.DEFAULTS;
     int maxUnitEnvelopes = 512;
     int maxUnitInstructions = 2048;
     int sequenceWindow = 65_536;

@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.PipelinedPayload;
+import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;
+import org.nauset.consensus.port.HighLoadTuning;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
@@ -57,6 +59,22 @@ class PayloadPipelineTest {
         assertThat(cluster.getEventCount("pipelined_units")).isZero();
     }
 
+    /** The copies of a round need about 70 ms of the configured uplink, which the interval covers. */
+    @Test
+    void highLoadIntervalEndsPipelining() {
+        ScriptedCluster cluster = createCluster(WIDE_BYTES_PER_SECOND, script -> {
+            script.tuning = CoreTuning.DEFAULTS.withUplink(2 * NARROW_BYTES_PER_SECOND);
+            script.highLoad = new HighLoadTuning(20, 0, 0, 160, 0);
+        });
+        runLoad(cluster, 2000);
+        long pipelinedCount = cluster.getEventCount("pipelined_units");
+
+        runLoad(cluster, 2000);
+
+        assertThat(cluster.getEventCount("pipelined_units")).isEqualTo(pipelinedCount);
+        assertAllFinal(cluster, 1500);
+    }
+
     /** A peer of release 0.3.0 may vote in that version. */
     @Test
     void previousProtocolVersionSendsWholeUnits() {
@@ -69,7 +87,7 @@ class PayloadPipelineTest {
         assertThat(cluster.getEventCount("pipelined_units")).isZero();
     }
 
-    /** The copies of a round need 44 ms of the configured uplink. The links are wide, so only the creator can spread them. */
+    /** The copies of a round need over 40 ms of the configured uplink. The links are wide, so only the creator can spread them. */
     @Test
     void copiesOfAPayloadLeaveInTurn() {
         ScriptedCluster cluster = createCluster(WIDE_BYTES_PER_SECOND, CONFIGURE_NARROW_UPLINK);
@@ -89,6 +107,25 @@ class PayloadPipelineTest {
                 .hasSizeGreaterThan(10)
                 .allSatisfy(
                         times -> assertThat(times.getLast() - times.getFirst()).isBetween(10L, 44L));
+    }
+
+    /** Empty units would lower the median, and so make the others heavy. */
+    @Test
+    void slowRoundsCauseNoEmptyUnits() {
+        ScriptedCluster cluster = createCluster(WIDE_BYTES_PER_SECOND, CONFIGURE_NARROW_UPLINK);
+        runLoad(cluster, 1000);
+        cluster.delayDeliveries(_ -> 1100);
+        runLoad(cluster, 6000);
+        List<Integer> payloadSizes = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message) {
+                payloadSizes.add(message.unit().payload().getLength());
+            }
+        });
+
+        runLoad(cluster, 5000);
+
+        assertThat(payloadSizes).isNotEmpty().doesNotContain(0);
     }
 
     @Test

@@ -102,6 +102,7 @@ final class ScriptedCluster {
                 index -> new ValidatorOptions(
                         CoreSettings.createDefaults(index, 0)
                                 .withTuning(script.tuning)
+                                .withHighLoad(script.highLoad)
                                 .withRoundIntervals(50, script.idleRoundIntervalMillis),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timingsByValidator.getOrDefault(index, script.timing),

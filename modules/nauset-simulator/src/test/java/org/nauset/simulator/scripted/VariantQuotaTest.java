@@ -74,6 +74,33 @@ class VariantQuotaTest {
                 .isLessThanOrEqualTo(2);
     }
 
+    /** Every honest validator holds the same variant, so each pushed copy would be a duplicate. */
+    @Test
+    void largeVariantIsNotPushed() {
+        String[] payloads = Collections.nCopies(50, "x".repeat(1000)).toArray(String[]::new);
+        UnitMessage variant = forker.signUnit(
+                round,
+                UnitPayload.encode(IntStream.range(0, 5)
+                        .mapToObj(index -> cluster.signInstructions(50L * index, payloads))
+                        .toList()));
+        IntStream.range(0, HONEST_COUNT).forEach(index -> forker.network.send(index, variant));
+        cluster.runFor(500);
+        List<Integer> senders = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage copy
+                    && copy.unit().getReference().equals(variant.unit().getReference())) {
+                senders.add(delivery.sender());
+            }
+        });
+
+        proveFork();
+        cluster.resumeRounds();
+
+        cluster.waitForIdenticalBlocks(10);
+        assertThat(cluster.getStatus(0).mutedValidators()).containsExactly(FORKER);
+        assertThat(senders).isEmpty();
+    }
+
     @Test
     void eachPeerSuppliesFourUnitsAndARestartGivesNoMore() {
         proveFork();

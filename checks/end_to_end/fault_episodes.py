@@ -121,10 +121,7 @@ class FaultInjector:
         change_files()
         yield
         for service in services:
-            if service.name == "database":
-                self.consortium.start_database()
-            else:
-                service.start_process()
+            self.consortium.restart_service(service)
 
     def create_stop(self, description: str, services: list[Service], method: str, *change_files: Callable[[], None]) -> Fault:
         return description, [service.name for service in services], self.stop_services(services, method, *change_files)
@@ -231,7 +228,8 @@ class FaultInjector:
             destinations = ["observer"]
         elif "postgresql" in name:
             destinations = self.generator.choice([destinations, ["database"], [*destinations, "database"]])
-        return self.create_cut([name], destinations)
+        description, _, effect = self.create_cut([name], destinations)
+        return description, [name] if "database" in destinations else [], effect
 
     def list_clients(self) -> list[Service]:
         return [
@@ -244,7 +242,6 @@ class FaultInjector:
         service = self.generator.choice(self.list_clients())
         method = self.generator.choice(["kill", "kill", "pause", "pause", "terminate"])
         description, names, effect = self.create_stop(method, [service], method)
-        # An instance that starts without its database exits.
         return description, names + (["database"] if "postgresql" in service.name and method != "pause" else []), effect
 
     def draw_database_crash(self) -> Fault:

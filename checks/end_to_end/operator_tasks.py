@@ -85,13 +85,13 @@ def activate_protocol_version(consortium: Consortium, generator: random.Random) 
     def upgrade_gateway(name: str) -> None:
         consortium.services[name].stop_process()
         consortium.releases[name] = CURRENT
-        consortium.services[name].start_process()
+        consortium.restart_service(consortium.services[name])
         # These kills fall before, into or soon after the journal's conversion.
         for _ in range(generator.randrange(3)):
             consortium.wait_until(f"{name} listens", lambda: consortium.services[name].read_page("/livez")[0])
             time.sleep(generator.uniform(0, 1))
             consortium.services[name].stop_process()
-            consortium.services[name].start_process()
+            consortium.restart_service(consortium.services[name])
 
     upgrade_gateway("gateway-postgresql-b")
     approve_change(consortium, "--protocol-version 4")

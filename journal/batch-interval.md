@@ -31,7 +31,7 @@ A lying primary can state 500 ms, which delays an instruction that it then drops
 
 ## Each step
 
-Seven cores of a shared machine, one run each: p99 and worst window in s, and the final rate. Each row includes those above it. The first row's gain is not separated further.
+Seven cores of a shared machine, one run each: p99 and worst window in s, and the final rate. Each row includes those above it.
 
 | Change | `cpu-saturation` | `cold-overload` |
 |---|---|---|
@@ -69,7 +69,7 @@ In the model, which has no event loops:
 | No blame for a copy that was sent within five blocks of the including one | No gain |
 | Deleting the batching by fullness, in a surge and under overload | Not tried. They act before any loop is late, and were fitted on hosts |
 
-A wrong guess: that seven validators on seven cores scale M2 down. Their compilers took a third of the machine, and the p99 was 27 s. Four validators with 2,250 gateways at 14,000/s behave like M2.
+A wrong guess: that seven validators on seven cores scale M2 down. Their compilers took a third of the machine, and the p99 was 27 s. Four validators with 2,250 gateways at 14,000/s resemble M2.
 
 ## Results
 

@@ -66,6 +66,23 @@ class AdmissionTest {
         assertThat(ports.getOverdraftCost()).isZero();
     }
 
+    /** A withdrawn envelope is no receipt, so the growing backlog shows no overload. */
+    @Test
+    void refusesNothingWhileTheApplicationCancelsDuringAPause() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE);
+
+        for (int index = 0; index < 250; index++) {
+            gateway.submit(createPayload(index));
+            if (index >= 50) {
+                gateway.cancel(index - 50);
+            }
+            runFor(100);
+        }
+
+        assertThat(gateway.getStatistics().inFlightLimit())
+                .isEqualTo(GatewaySettings.DEFAULTS.maxInFlightInstructions());
+    }
+
     @Test
     void refusesAfterThirtySecondsWithoutCredit() {
         submitInstructions(openGateway(GatewaySettings.DEFAULTS, Supply.SCARCE), 1);

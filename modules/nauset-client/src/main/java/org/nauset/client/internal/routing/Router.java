@@ -178,7 +178,9 @@ public final class Router {
             long nowMillis = timing.getReceiptMillis();
             lossDetector.judgeCopies(routed, receipt, envelopesPerSecond.getSum(nowMillis), nowMillis);
         }
-        overload.recordReceipts(routed.getInstructionCount(), ports.getMillis());
+        if (receipt != null) {
+            overload.recordReceipts(routed.getInstructionCount(), ports.getMillis());
+        }
         routed.copies.forEach(copy -> copy.link.advanceCopy(copy, EnvelopeCopy.State.RELEASED));
     }
 

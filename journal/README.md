@@ -109,6 +109,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [reader-failover](reader-failover.md) | How a reader changes its source | Current |
 | [sealing](sealing.md) | Payloads that only their parties can read | Current |
 | [inboxes](inboxes.md) | Serving and reading one member's entries | Current |
+| [http-overload](http-overload.md) | The HTTP gateway under overload | Current |
 | [http-reader](http-reader.md) | Pages at any cursor, over HTTP | Current |
 | [kafka-connector](kafka-connector.md) | Copying the order to Kafka exactly once | Current |
 | [typescript-client](typescript-client.md) | Failover, credit and sealing in the second client | Current |

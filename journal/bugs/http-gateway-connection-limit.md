@@ -1,5 +1,7 @@
 # Silent or abandoned connections excluded the probes
 
+[Permits](../http-overload.md) replace this threshold.
+
 **Found by.** An independent tester (a model), as a lead.
 
 **How it showed.** `/livez` timed out behind 17,500 idle connections, and behind 18,000 abandoned waiting requests.

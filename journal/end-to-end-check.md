@@ -59,7 +59,12 @@ No run has shown a violation by the product.
   a week with a receipt in every block would need about three CPU hours (calculated). The manual now says so. A backup avoids it.
 - **A lying validator exits** if its scenario has two overlapping `forge` faults, because the second decodes the first one's malformed envelope. That is
   test code, and the schedule no longer repeats an action while it runs.
-- After a standby's demotion, an honest peer's reply to the other site's request closed one bulk connection as "malformed". It reconnected at once.
+- **Seed 49 failed with seven exits, all at a start.** Six were of a validator under the lab's `disk_full`, which does not get back the space of
+  the deleted `reserve` file. So a restart on a full disk is left to `StoreCrashTest`. The seventh was a gateway whose database was killed while it
+  started. That is by design, but the manual had lost the sentence, and has it again. The checker still reports every exit: the driver now
+  delays such a start, or the fault. Seed 49 then passed.
+- While both sites of a member run, they log some honest peers' bulk replies as "malformed" and close that connection, probably because the reply is
+  to the other site's request. No run showed any other effect, and it is not fixed.
 
 ## Runs
 
@@ -77,3 +82,9 @@ Each used five cores of a busy 32-core machine, often beside a second run. `u` m
 | 26 | bffe4112 | 4, 0 | 40 | 23,414 | 51,550 | 7,361 | Passed |
 | 20 | 7756cae8 | 4, 1 | 85 | 16,709 | 54,137 | 2,324 | Passed |
 | 34 | 362cf911 | 7, 0 | 59 | 16,075 | 37,386 | 2,491 | Passed |
+| 49 | 362cf911 | 4, 0 | 52 | 20,070 | 41,368 | 3,833 | Seven exits at a start |
+| 51u | 362cf911 | 4, 0 | 40 | 20,793 | 41,817 | 3,498 | Passed |
+| 49 | 362cf911 | 4, 0 | 41 | 21,031 | 51,850 | 332 | Passed |
+| 56u | 362cf911 | 4, 1 | 39 | 22,717 | 35,923 | 2,277 | Passed |
+| 16 | c702eebb | 7, 2 | 53 | 5,329 | 11,267 | 394 | Passed |
+102u ?

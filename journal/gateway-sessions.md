@@ -99,6 +99,8 @@ until the earlier release has exited. The changelog now recommends that, and the
 | SQLite, by SIGTERM beside a waiting instance; 3 s are the earlier release's | 4.4 s |
 | PostgreSQL, by a standby | 1.8 s |
 
+A second run, on seven less busy cores, gave 6.6 s, 4.1 s and 1.8 s.
+
 A start loads about 9,000 classes, mostly in one chain: logging, the command line, TOML, Jetty, Jackson, then gRPC. Until the first receipt that took 5.3 s of CPU time on saturated cores, and 3.6 s with an
 AOT cache whose training had no HTTP gateway yet. Loading gRPC in parallel was not built, because it saves nothing on the busy machine where the limit is missed.
 

@@ -40,3 +40,10 @@ gateway and a reader, and left until after the idle timeout. Neither logged a li
 Every message names the payer, the payee and the agent, so one set of SQL statements gives all three the same status. A payment is identified by its position, not its reference: with
 references, a payer could reuse one for two payees, of whom each would see a first payment while the agent saw a duplicate. A message must be sealed, because otherwise a sender without a published key could
 make the payee's answer fail.
+
+## The live inbox at 35,000 a second
+
+`benchmark_readers.py` offered 40,000/s, and its consumer got about 35,000/s with a lag of at most 1 s behind the blocks' times. That rate includes the start of three new `submit` processes, whose pipes
+block the load until they are warm. On seven cores of a loaded machine, the load was 8 to 12 s behind its schedule after its first 2 s, and ended 13 to 20 s late, while the reader replayed the inbox at 58,000
+and 69,000/s. So the load is the likely limit of that figure too, but no run on idle cores has shown that. **A wrong guess:** that the consumer's thread starves the producer's of Python's interpreter lock. A
+switch interval of 0.2 ms instead of 5 ms changed nothing beyond the noise, in one run each. The benchmark needs a warm-up of its submitters.

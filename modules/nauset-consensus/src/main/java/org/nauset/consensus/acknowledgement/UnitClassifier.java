@@ -8,11 +8,14 @@ import org.nauset.protocol.genesis.Committee;
 final class UnitClassifier {
     /** Reports of fetches count for this many rounds, or until a unit of their creator needs none. */
     private static final int SUSPICION_ROUNDS = 256;
+    /** A creator without a unit in so many rounds, such as a muted forker, needs no relays. */
+    private static final int ACTIVE_ROUND_COUNT = 4;
 
     /** What makes a unit heavy. */
     record Excess(boolean inBytes, boolean inEnvelopes) {}
 
     private final UnitGraph graph;
+    private final int maxRelayedCount;
     private final SizeBudget bytes;
     private final SizeBudget envelopes;
     private final long[] suspicionEndRounds;
@@ -21,6 +24,7 @@ final class UnitClassifier {
 
     UnitClassifier(Committee committee, UnitGraph graph) {
         this.graph = graph;
+        maxRelayedCount = committee.getFaultBound() / 2;
         suspicionEndRounds = new long[committee.getValidatorCount()];
         relayedEndRounds = new long[committee.getValidatorCount()];
         bytes = new SizeBudget(committee, SizeScale.createForBytes(committee));
@@ -56,7 +60,7 @@ final class UnitClassifier {
 
     /** True if, by the present sizes, at most the budget keeps such a unit from being light. */
     boolean isPlausible(int creator, UnitSize size) {
-        boolean isSuspected = isSuspected(creator);
+        boolean isSuspected = isRestricted(creator);
         long quorumRound = graph.getQuorumRound();
         return bytes.isPlausible(creator, size.payloadBytes(), isSuspected, quorumRound)
                 && envelopes.isPlausible(creator, size.envelopeCount(), isSuspected, quorumRound);
@@ -99,7 +103,7 @@ final class UnitClassifier {
 
     /** Slow rounds raise the median. A relayed flood that then became light would keep them slow. */
     private boolean recordSize(SizeBudget budget, int creator, int size) {
-        return budget.recordUnit(creator, size, isSuspected(creator), graph.getQuorumRound())
+        return budget.recordUnit(creator, size, isRestricted(creator), graph.getQuorumRound())
                 || (isRelayed(creator) && !budget.isOrdinary(size, graph.getQuorumRound()));
     }
 
@@ -110,7 +114,27 @@ final class UnitClassifier {
     }
 
     private boolean isRelayed(int creator) {
-        return graph.getQuorumRound() < relayedEndRounds[creator];
+        return graph.getQuorumRound() < relayedEndRounds[creator] && hasManyRelayedCreators();
+    }
+
+    private boolean isRestricted(int creator) {
+        return isSuspected(creator) && hasManyRelayedCreators();
+    }
+
+    /**
+     * Relaying the plausible units of a few creators costs little. Deferring one also defers every liar that links it, so that each round
+     * needs the slowest honest validator.
+     */
+    private boolean hasManyRelayedCreators() {
+        long quorumRound = graph.getQuorumRound();
+        int relayedCount = 0;
+        for (int creator = 0; creator < relayedEndRounds.length; creator++) {
+            if (quorumRound < Math.max(relayedEndRounds[creator], suspicionEndRounds[creator])
+                    && graph.getNewestRound(creator) + ACTIVE_ROUND_COUNT >= quorumRound) {
+                relayedCount++;
+            }
+        }
+        return relayedCount > maxRelayedCount;
     }
 
     private boolean isSuspected(int creator) {

@@ -14,6 +14,7 @@ import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
@@ -254,6 +255,28 @@ class AcknowledgedParentsTest {
         cluster.runByteLoad(3000, 1200, List.of(0, 1, 3));
 
         assertThat(cluster.getStatus(1).quorumRound() - round).isGreaterThan(45);
+    }
+
+    /** Seven validators have units of over 100 kB. The withholders send theirs only to validator 0. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void largeOrdinaryUnitsAreRelayedOnlyForFewWithholders(int withholderCount) {
+        ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.delayModel = (_, _) -> 140_000;
+        });
+        List<Integer> creators = cluster.listRunningIndexes();
+        cluster.runByteLoad(1500, 6000, creators);
+        cluster.dropDeliveries(delivery -> delivery.sender() >= 7 - withholderCount
+                && delivery.recipient() != 0
+                && delivery.message() instanceof UnitMessage);
+
+        cluster.runByteLoad(5000, 6000, creators);
+
+        CoreStatus status = cluster.getStatus(1);
+        assertThat(status.suspectedCreatorCount()).isEqualTo(withholderCount);
+        long lagRounds = status.quorumRound() - status.newestRounds().get(6);
+        assertThat(lagRounds <= 2).as("lagRounds=%d", lagRounds).isEqualTo(withholderCount == 1);
     }
 
     /** The liar sends every unit to f + 1 honest validators, and completes their quorum. The third must fetch what they link. */

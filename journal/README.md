@@ -185,4 +185,5 @@ These record results, and decide nothing that a later entry could replace. The r
 | [review-acknowledged-parents](review-acknowledged-parents.md) | Reviews of the liveness argument |
 | [review-sealing](review-sealing.md) | A review of sealing |
 | [inbox-and-acknowledgement-trial](inbox-and-acknowledgement-trial.md) | Both mechanisms across pruning, epochs, recovery and an upgrade |
+| [credit-and-pipelining-trial](credit-and-pipelining-trial.md) | Credit, forwarding and pipelined payloads under faults and an upgrade |
 | [review-checkers](review-checkers.md) | Whether the fault checkers are still as strict |

@@ -56,6 +56,52 @@ otherwise exceed the heap. The p99 from 2 s after the fault, and the block inter
 The fourth row measures its start. The simulated load begins at its full rate, without credit and before any estimate, so the busy validator queues 2 s of copies. Its forwarded
 envelopes then reach the proxies at once and time out, and suspensions follow. Faster rounds make those timeouts shorter.
 
+## Repairs after the first host runs
+
+These replace the first, second, fourth and fifth choice above in part. They ran on hosts only together, except where a row gives its own figure.
+
+| Fault of the first version | Evidence | Change |
+|---|---|---|
+| Pacing amplified a slow host's stalls. The probe counts them as transmission, and the next payload was paced by that | Two hosts' estimates fell from about 60 to 17 MB/s, and they completed half of the quorums under the flood | Pacing follows the highest estimate of 10 to 20 s, without the factor 0.8 |
+| It lowered the estimate on uncapped, CPU-bound hosts | 127 MB/s at an offered 400,000/s, against 310 without pipelining at 300,000/s. 304,000/s became final | Pacing lasts at most 0.9 of the time between the first and the last arrival, which omits shared delays |
+| Pipelining gained nothing at high load, where the round interval hides the transmission | 300,000/s, unpaced: a p50 of 1,445 ms, against 1,371 | The threshold includes what the load adds to the interval |
+| It began on uncapped `global` links, where a round costs 135 ms | A p99 of 1,508 ms, on a cluster with slow hosts | It begins at a third of a round, between 24 and 45 ms |
+| **A round of over 1 s ended it.** Units were then empty and double in turn, the median was 0, and honest units waited in the pacer | The unattested flood stayed at 0.4 rounds per second, with 297,112 unfinished. One host was also 14 s behind, and was replaced before the next run, which had 9,159 ms | Only a small payload ends it. A pipelined payload counts towards the median on arrival |
+
+## Mixed lies
+
+Two further causes showed in the traces.
+
+- After a fork, every validator pushed the forker's newest units to every peer. With units of 200 to 340 KB, each received 7 to 15 MB of duplicates per fork. A variant whose copies
+  exceed 2.5 MB is now only fetched. The duplicates of liars' units then peaked at 5 MB in a second, from 19.
+- The fork's first stall makes all units larger than 80 KiB, and a suspected creator's unit was then heavy even if ordinary. So the three withholders' units were deferred at their
+  recipients in nearly every round, and fetched from liars after 0.7 to 1.7 s. All liars link them, so no liar's unit was usable, each round waited for the slowest honest host, and units stayed
+  large. Suspicion now restricts a creator only while more than f / 2 active ones need relays. This replaces that part of [ordinary units](ordinary-units.md).
+
+A second cluster had about ten hosts that spent a fifth of their time creating and syncing their units, against 3 to 6% for the others. **Compare its rows only with each other.**
+One run each, on 1 Gbit/s; the worst window in ms, and the refused instructions of 1.1 to 1.4 million.
+
+| Code | Mixed lies | Flood to 22 | Flood to 3 | Unattested flood |
+|---|---|---|---|---|
+| Release 0.3.0 | **2,215**; 0 | | | |
+| The first three repairs, and no push | 14,103; 258,984 | 13,263; 68,796 | 7,375; 0 | Unfinished |
+| All five, and the slowest host replaced | 16,831; 121,155 | | | 9,159; 127,349 |
+| That, with the unit limits of 0.3.0 | 14,983; 14,030 | | | 7,587; 187,803 |
+| And a few withholders are relayed (kept) | 6,643; 10,474 | 7,399; 134,521 | | |
+| That, with no unit heavy | 7,175; 24,761 | | | |
+| The kept code, with the unit limits of 0.3.0 | 4,951; 3,093 | | | |
+
+## Open
+
+- **Mixed lies are still three times slower than in release 0.3.0** on the same hosts. Acknowledged parents no longer explain that, and the unit limits only in part. Liars' units of 300 to 510 KB arrive late and
+  are fetched, with 5 to 12 MB/s of duplicates. A run without pipelining on those hosts was not made, so its share is unknown.
+- No flood meets 3 s. With exactly q honest validators, the slowest hosts' processors set the pace: 50 to 200 ms from creating a unit to sending it, and stalls of up to 1 s. Untried: such a host
+  could forward more than what exceeds the mean, and its pacing still delays its units by up to 400 ms.
+- On a link that its connections share evenly, all copies arrive together, so the limit by their spread nearly ends the pacing. That is the simulator's link, which loses nothing. Hosts with
+  segments of 60 KB retransmitted at most eight a second. No run had an MTU of 1,500.
+- A heavy member's load that begins before the first estimate still causes the timeouts of the fourth simulated row.
+- The simulator gives liars no gateways and links no queue limit, and so showed none of the faults of this section.
+
 ## Dropped
 
 **A cap on the own unit,** at what the uplink sends in 100 ms or three quarters of the previous round, plus the proxies' allowances. It gave 2,895 ms in the fourth row, and 500 and
@@ -64,4 +110,5 @@ envelopes then reach the proxies at once and time out, and suspensions follow. F
 ## Wrong guesses
 
 - That BBR's pacing caused the excess delay. Its rates were 60 Mbit/s and more per connection, and CUBIC left the slow rounds.
+- That the first host run of mixed lies, at 20.5 s, was due to one lagging host alone. Its empty units were visible in that trace too.
 - That forwarding was switched off under floods. It moved 16 to 26% of the bytes.

@@ -88,6 +88,15 @@ M3 on a 32-core virtual machine, four scenarios at a time on seven cores each, a
 **Only `slow-disk` keeps 3 s in every run,** at 99% of the earlier rate. In the traced runs of the CPU scenarios, the excess came from the first 2 to 5 s. `link-limit` had 2.4 s at an earlier commit, and the cause of the difference is unknown.
 `cpu-shortage` had one run of an intermediate build: 6.5 s, from 9.5 s, without a refusal.
 
+M2 on 32 idle cores, alternating, at `cbc3820c`. Nothing was unfinished, and no run had a violation. In the first pair the virtual CPUs waited 23 and 42 s for their host, and otherwise under 3 s.
+
+| | p99 (s) | Worst window | Final per second | Refused |
+|---|---|---|---|---|
+| 0.3.0 | 23.5; 18.4; 14.4 | 25.7; 22.3; 18.9 | 23,469; 33,201; 38,834 | 533,343; 414,782; 219,828 |
+| Now | **5.2**; 2.1; 1.7 | 7.8; 2.4; 1.9 | 35,473; 39,078; 40,504 | 169,623; 65,316; 6,437 |
+
+The miss is the backlog of the cold start, which had not drained when the 35 s of warm-up ended. `checks/promises/run fairness` passed five new seeds, with a p99 of 2.3 to 2.6 s.
+
 On 64 hosts, one run each. **The two clusters are not comparable:** the second had one host that could not carry the standard load. Time limits cut off validators' reports in all of these runs, so their orders were checked only in part or not at all.
 
 | Scenario | Before, first cluster | After, second cluster |
@@ -96,6 +105,8 @@ On 64 hosts, one run each. **The two clusters are not comparable:** the second h
 | T8, three times the capacity: worst window (s); final per second | 3.4; 265,000 | 3.5; 234,000 |
 | T11, power loss: p99 (s) of the instructions of second 26; of second 32; refused | 10.5; 4.8; 57,561 | 9.7; 3.6; 208,241 |
 | T12, cold start: worst window (s) from the quorum; refused | 6.8; 49 | 11.8; 321,515 |
+
+A cold start without these changes (`e3887003`), on the second cluster with that host replaced, had a worst window of 19.9 s from the start and 352,634 refusals, against 16.4 s and 321,515 with them.
 
 ## What remains
 

@@ -87,4 +87,11 @@ Each used five cores of a busy 32-core machine, often beside a second run. `u` m
 | 49 | 362cf911 | 4, 0 | 41 | 21,031 | 51,850 | 332 | Passed |
 | 56u | 362cf911 | 4, 1 | 39 | 22,717 | 35,923 | 2,277 | Passed |
 | 16 | c702eebb | 7, 2 | 53 | 5,329 | 11,267 | 394 | Passed |
-102u ?
+| 106 | c86af795 | 7, 0 | 44 | 13,297 | 32,671 | 6,894 | Passed |
+| 104 | c86af795 | 7, 1 | 46 | 11,457 | 21,531 | 848 | Passed |
+| 107 | b5515d36 | 7, 1 | 44 | 10,655 | 33,511 | 1,248 | Passed |
+| 102u | b5515d36 | 4, 0 | 35 | 15,250 | 27,864 | 2,950 | Passed |
+
+The faults lasted 120 to 300 s per run. The driver grew between the runs: promotions, revocations and late keys begin with seed 15, and full disks with
+seed 34. A first trial of 60 s, seed 1, also passed. The checker reported all 31 planted defects in the second record of seed 49, and the first 30 of them in
+those of seeds 1 to 4.

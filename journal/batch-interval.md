@@ -97,6 +97,14 @@ M2 on 32 idle cores, alternating, at `cbc3820c`. Nothing was unfinished, and no 
 
 The miss is the backlog of the cold start, which had not drained when the 35 s of warm-up ended. `checks/promises/run fairness` passed five new seeds, with a p99 of 2.3 to 2.6 s.
 
+**M1 misses** both 350 ms and the margin of 5% to 0.3.0. It ran in the same way at `b5515d36`, but the virtual CPUs waited 10 to 155 s per run for their host. No run separates these changes from the
+release's others. In the first run the p99 stayed near 700 ms, which one validator with a batch interval could explain; that was not traced.
+
+| | p50 (ms) | p99 (ms) | Cores per validator | Refused |
+|---|---|---|---|---|
+| 0.3.0 | 318; 295; 285 | 669; 423; 378 | 0.99; 0.92; 0.85 | 365; 0; 0 |
+| Now | 331; 308; 296 | 762; 478; 430 | 1.15; 1.13; 1.12 | 0 |
+
 On 64 hosts, one run each. **The two clusters are not comparable:** the second had one host that could not carry the standard load. Time limits cut off validators' reports in all of these runs, so their orders were checked only in part or not at all.
 
 | Scenario | Before, first cluster | After, second cluster |

@@ -94,4 +94,4 @@ Each used five cores of a busy 32-core machine, often beside a second run. `u` m
 
 The faults lasted 120 to 300 s per run. The driver grew between the runs: promotions, revocations and late keys begin with seed 15, and full disks with
 seed 34. A first trial of 60 s, seed 1, also passed. The checker reported all 31 planted defects in the second record of seed 49, and the first 30 of them in
-those of seeds 1 to 4.
+those of seeds 1 to 3.

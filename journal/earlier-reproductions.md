@@ -67,6 +67,11 @@ Of the scripts' variants, one was run: `standby-takeover-livelock` with a slower
 | `epochs/reset-block-time-order` | `--reset-block-time` was removed in 0.3.0. The script passes without that option |
 | `upgrade/released-segment-left-behind` | It starts this release on the data of 0.1.0, which must now pass through 0.3.0; the upgrade check requires that refusal. `StoredArchiveTest.deletesAReleasedSegmentOnlyAfterItsConversion` still covers the conversion |
 
+## A second pass
+
+`cbc3820c` has the release's later changes to the transport of units. All of `core` and `stalls`, `dead-connections-not-replaced`, and all of `liars` but `unknown-fields-exhaust-validator-heap` were run again on it, and passed.
+`large-block-replies` first had a p99 of 3.6 s beside two other clusters and CI, and then 245 ms as the only script on six cores.
+
 ## One gateway key for three programs
 
 The TypeScript `Gateway` with saved records, `nauset submit` and an HTTP gateway on SQLite used one key in 31 phases, alone or two at once. Each phase ended with a signal while up to two of four

@@ -1,7 +1,7 @@
 # The reproductions of earlier releases' bugs, on release 0.4.0
 
 Each of 125 scripts shows one bug of release 0.2.0 or 0.3.0 on separate processes. A model that had written none of the code ran them at `bffe4112` (`client-exports-old-guava` at `55cf5e78`), three to eight at a time
-on up to thirteen cores that other work shared. 123 pass and two no longer apply. None needed anything that the machine refused. The same model wrote and judged the adapted copies, and nobody else has checked them.
+on up to thirteen cores that other work shared. 123 pass and two no longer apply. None needed anything that the machine refused. The same model wrote and judged the adapted copies; another has [reviewed them](#review).
 Of the scripts' variants, one was run: `standby-takeover-livelock` with a slower link, which [showed a bug](bugs/slow-journal-never-active.md) that reading had suggested.
 
 ## Changes to all set-ups
@@ -82,3 +82,21 @@ validators were frozen. Slow record writes left gaps, the journal returned to ra
 | TypeScript | 1,416 final, 138 expired, 130 conflicts |
 | `submit` | 3,687 receipts, and 149 lines reported as never final |
 | HTTP | 1,591 final, 9 cancelled |
+
+## Review
+
+A second model compared the 14 adapted copies with their originals, by reading only. It ran none against a release that has the bug. The verdicts are model-labelled.
+
+| Script | Verdict |
+|---|---|
+| `revoked-key-reads-epochs` | **Weaker.** It still shows the reader's bug, but requires `OK` for a revoked gateway, where the original requires `REVOKED`. That half was decided against, not fixed |
+| `upgraded-cluster-fence-unsealed`, `deadline-without-version-2` | **Cannot show the original bug**, because the fence and voting in version 1 are gone. Each tests the same symptom in the nearest remaining case, with assertions that are at least as strict |
+| `sqlite-backup-never-ends` | **Cannot show the original bug**, which was the manual's `.backup`. It runs the command that the manual now gives. Unlike the [earlier copy](bugs/sqlite-backup-never-ends.md), it does not restore the backup |
+| `ceremony-empty-key-file` | As strict for a write through a temporary file. A direct write, the original bug, would end in a set-up error, not in a pass |
+| `newcomer-holds-last-block` | As strict. The original's wrong 200 would end in a set-up error, and the stall is still tested |
+| `k7-archive-in-mount-point`, `k9-damage-passes-for-torn-tail` | As strict. The original code would write into the mount point, or have its sync point reverted |
+| `journal-bit-flip`, `audit-ignores-duplicate-height` | As strict; the new offsets match the encoders. Like its original, the second passes on any failure of the audit, and its control was not run |
+| `stale-end-position`, `dump-restore-undetected`, `compare-misses-empty-blocks`, `added-files-below-first-height` | As strict. Only the set-up or the logging differs |
+
+Both reasons under "No longer applicable" hold. A proposal with a reset is refused, which two tests require. The upgrade check requires the refused start, and the named
+test asserts the segment's deletion and the audit, though without a real SIGTERM during the copy.

@@ -95,3 +95,15 @@ Each used five cores of a busy 32-core machine, often beside a second run. `u` m
 The faults lasted 120 to 300 s per run. The driver grew between the runs: promotions, revocations and late keys begin with seed 15, and full disks with
 seed 34. A first trial of 60 s, seed 1, also passed. The checker reported all 31 planted defects in the second record of seed 49, and the first 30 of them in
 those of seeds 1 to 3.
+
+## Review
+
+A second model read the changes that followed seeds 15 and 49, and two changes of planted bugs. It ran nothing, and did not see the seeds' records. The verdicts are model-labelled.
+It found no hidden failure of the product, but each change checks less in some respect.
+
+| Change | Justified? | What is weaker |
+|---|---|---|
+| Seed 15, the checker | Yes: after a conflict, receipt i is not that of line i. The rule for refused lines is new | A killed `submit` may now omit a receipt between two printed ones. Missing receipts no longer require a nonzero exit code. Receipts of other kinds than `instruction` are not matched with lines. As before, lines that the error calls final need not be paid |
+| Seed 49, the driver | Yes: `FaultyDisk` fails writes whatever was deleted, and the manual of 0.3.0 already calls a start without the database an error | Both failing cases were removed from the schedule. The second run had 41 faults instead of 52, so it is no replay. `StoreCrashTest` covers the store's start on a full disk, not that of a validator process |
+| `forget-envelopes` also accepts `progress_outcomes` | Yes: seeds 7, 59, 138, 169 and 182 report that invariant, which is the bug's direct effect | `returned_envelopes` did not detect the bug in that run, contrary to [the earlier entry](promise-check.md). No planted bug now requires that invariant alone |
+| `no-data-scrub` names a scripted test | The test asserts the repair, and fails with the patch | Random seeds no longer have to detect a missing scrub of the data directory. The commit does not say how many seeds missed it |

@@ -142,3 +142,47 @@ which were not all examined; the first ones are missing reports and lookups that
 3. What are the release's figures for each target, and does the history check pass with 21 mixed liars and then a power loss of all?
 
 Each needs 64 hosts of four cores. `global` needs eight sites, and T7 needs 150 hosts.
+
+## Third series: results
+
+Cluster F had AMD hosts, two of them slow. G (`global`), H and I had Intel hosts, about ten of them slow. I kept the fastest 65 of 78 in a trial run, but validators 25 and 55 became slow later.
+[Pipelined payloads](pipelined-payloads.md) and [the batch interval](batch-interval.md) have the runs that guided those changes. Each row is one run. *Orders* counts the honest validators' orders that were compared; time limits ended
+the others' reads. No compared orders conflicted. The runs without all orders report missing validator reports; only the first violations of each were read.
+
+|Cluster, build|Scenario|p99; window (ms)|Refused|Orders|Note|
+|---|---|---|---|---|---|
+|F, 0.3.0|300,000/s|2,285; 6,411|146,701|0|p50 819; 12.3 rounds/s; 2.13 cores; 312 bytes per instruction|
+|F, `bffe4112`|300,000/s|4,751; 5,995|122,489|0|p50 1,371; 6.8 rounds/s; 2.34 cores; 340 bytes|
+||The same, units of 192 KiB|4,331; 7,099|471,527|0|p50 1,341; 8.2 rounds/s; 282,000/s final|
+|F, `fce5793e`|400,000/s|3,035; 3,225|2,348,217|0|304,000/s final|
+|G, `4dd2e8b3`|No fault|1,508; 1,696|1,191|39|Pipelining began needlessly; repaired, but not rerun|
+||21 killed|4,931; 6,299|7,258|38||
+||Mixed lies, 1 Gbit/s|27,519; 30,687|747,525|6|Before both repairs for mixed lies|
+|I, 0.3.0|No fault|514; 591|0|64|1.28 cores|
+|I, `a7a45a69`|No fault|572; 616|0|63|1.32 cores|
+||Mixed lies, then a power loss of all|26,943; 31,423|494,466|43|**The whole history check passed.** Up to 8.6 s per second before the power loss|
+||21 frozen|1,964; 2,123|0|41|Reader lag 765 ms|
+||Reconfiguration|688; 851|0|63||
+||Mixed lies, 1 Gbit/s|7,487; 8,679|17,168|4||
+||Flood to 22, 1 Gbit/s|18,703; 20,815|316,624|0|One honest validator was catching up at the onset; 13 unfinished after 15 s|
+||Flood to 3, 1 Gbit/s|Unfinished|379,062|0|Likewise; 12,504 unfinished. Two rounds in 12 s **after** that validator had returned, which is unexplained|
+||T15; with 21 killed|842; 910 and 3,655; 4,069|0|0; 6||
+||21 killed, 1% loss|1,729; 1,886|0|0||
+||22 frozen for 5 s|1,110; 1,267 from 3 s after it|0|2||
+||Files of 1,000|919; 958|0|0||
+||Cold start|8,303; 8,999 from the quorum|11,707|61||
+||600,000/s offered|2,939; 3,031|None within the share|0|271,000/s final|
+||400,000/s|3,131; 3,347|3,546,168|64|308,000/s final; 5.9 rounds/s; 2.25 cores; heap up to 2,052 MiB|
+||Sealed|3,619; 6,039|16,676|43|Generator lag 4.7 s; all inboxes complete|
+
+The tails of the three runs at 300,000/s come from stalls of the load generator's heap, so compare their medians; outside those stalls, p99 was about 1.6 s against 2.4 s.
+
+1. **The unit limits do not explain the regression.** With small units the rounds were still a third slower. This release sends 9% more bytes per instruction, uses 10% more CPU time, and hashes each payload before
+   a unit's admission. Hosts were at 3.2 to 3.4 of 4 cores, where that plausibly halves the round rate; no run isolates one cause.
+2. **A unit cap was not the remedy; pipelining was, for T15.** T5 remains missed, and mixed lies remain three to four times slower than in 0.3.0. T8 is within 1% of its limit; the cold start and the power loss miss.
+3. The table above.
+
+**The network's roofline.** Plain TCP between all 65 hosts of I carried a median of about 330 MB/s per host on 2.6 cores, and 25 to 167 MB/s on the eight slowest. So 400,000/s, which is 137 MB/s, needs about 1.1 cores before
+the validator's 2.5, and is near the limit of the slowest hosts.
+
+**Wrong guess:** a short CPU benchmark does not find the slow hosts. Their speed changes within minutes, and shows as time spent creating and syncing units.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -101,6 +102,13 @@ class SeededRunTest {
             })
     void seedThatStarvedAValidatorPasses(long seed) {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
+    }
+
+    /** A known issue: after flipped bytes and a restart, heights 44 and 45 stay unreadable offline in one data directory. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void repairsDataDirectoryAfterFlippedBytesAndRestart() {
+        runSeeds(9_026_027, 9_026_027, WITH_FAULTS);
     }
 
     @Test

@@ -173,7 +173,9 @@ the others' reads. No compared orders conflicted. The runs without all orders re
 ||Cold start|8,303; 8,999 from the quorum|11,707|61||
 ||600,000/s offered|2,939; 3,031|None within the share|0|271,000/s final|
 ||400,000/s|3,131; 3,347|3,546,168|64|308,000/s final; 5.9 rounds/s; 2.25 cores; heap up to 2,052 MiB|
-||Sealed|3,619; 6,039|16,676|43|Generator lag 4.7 s; all inboxes complete|
+||Sealed|3,619; 6,039|16,676|43|Generator lag 4.7 s, of which at most 66 ms in the library; all inboxes complete|
+|J (150 Intel hosts), `a7a45a69`|No fault|670; 690|0|0|1.65 cores|
+||49 mixed liars|5,043; 6,167|27,454|0||
 
 The tails of the three runs at 300,000/s come from stalls of the load generator's heap, so compare their medians; outside those stalls, p99 was about 1.6 s against 2.4 s.
 

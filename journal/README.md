@@ -108,6 +108,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [receipt-delivery](receipt-delivery.md) | Streams of receipts and entries | Current |
 | [reader-failover](reader-failover.md) | How a reader changes its source | Current |
 | [sealing](sealing.md) | Payloads that only their parties can read | Current |
+| [confirmed-names-and-keys](confirmed-names-and-keys.md) | When a sender may resolve a name or seal for a key |
 | [inboxes](inboxes.md) | Serving and reading one member's entries | Current |
 | [http-overload](http-overload.md) | The HTTP gateway under overload | Current |
 | [http-reader](http-reader.md) | Pages at any cursor, over HTTP | Current |

@@ -26,6 +26,8 @@ a restored process repeats a nonce only for the same plaintext. Sealing 32,000 b
 
 ## Learning of keys
 
+[A later decision](confirmed-names-and-keys.md) replaces the first fetch and the expiry of this section.
+
 A sender must not seal for a retired key, because the thief reads even an undeliverable ciphertext.
 
 | Option | Result |

@@ -43,6 +43,7 @@ export class Cluster {
   private readonly proxyAddress: string | undefined;
   /** Element i starts epoch i + 1. */
   private readonly epochProofs: Buffer[] = [];
+  private readonly nameHolders = new Map<string, CommitteeMember[]>();
 
   constructor(
     readonly genesis: Genesis,
@@ -55,11 +56,17 @@ export class Cluster {
     this.addresses = { ...options.addresses };
     this.proxyAddress = options.proxyAddress;
     this.committee = createGenesisCommittee(genesis);
+    this.recordNames();
     this.addEpochProofs(0, options.epochProofs ?? []);
   }
 
   getEpochProofs(): Buffer[] {
     return [...this.epochProofs];
+  }
+
+  /** The members with that name in the newest epoch that has any. They may have been renamed or removed since. */
+  findNameHolders(name: string): CommitteeMember[] {
+    return this.nameHolders.get(name) ?? [];
   }
 
   /** The channel closes when signal is aborted. */
@@ -98,6 +105,16 @@ export class Cluster {
     return delayMillis * (1 + this.environment.drawRandom() / 2);
   }
 
+  private recordNames(): void {
+    const { members } = this.committee;
+    for (const { name } of members) {
+      this.nameHolders.set(
+        name,
+        members.filter((member) => member.name === name),
+      );
+    }
+  }
+
   /** @param proofs of the epochs after previousEpoch, of which another validator may have supplied some meanwhile */
   private addEpochProofs(previousEpoch: number, proofs: Buffer[]): void {
     const known = this.committee;
@@ -105,6 +122,7 @@ export class Cluster {
       for (const proof of proofs.slice(known.epoch - previousEpoch)) {
         this.committee = verifyEpochProof(this.genesis, this.committee, proof);
         this.epochProofs.push(Buffer.from(proof));
+        this.recordNames();
       }
     } finally {
       if (this.committee !== known) {

@@ -5,6 +5,7 @@ import { type BlockHeader, decodeUnverifiedHeader, verifyCheckpoint } from "../w
 import { KeyDirectory, PUBLICATION_BYTES } from "../wire/directory.js";
 import { VerificationError } from "../wire/encoding.js";
 import type { Cluster } from "./cluster.js";
+import type { OrderEnd } from "./end-query.js";
 import type { Link, LinkPool } from "./link-pool.js";
 
 /** The ledger's limit per member and epoch. */
@@ -20,7 +21,9 @@ export class DirectoryCache {
   private height = 0n;
   /** The highest height of a verified header with another directory. */
   private requiredHeight = 0n;
-  private expiryMillis = -Infinity;
+  /** The local time that corresponds to blockTimeMillis, at which the directory was current. */
+  private currentMillis = -Infinity;
+  private blockTimeMillis = 0;
   private readonly notifier = new Notifier();
   private readonly busyLinks = new Set<Link>();
   private requestCount = 0;
@@ -34,11 +37,12 @@ export class DirectoryCache {
   ) {}
 
   /** @param header verified */
-  observeHeader({ height, directoryDigest }: BlockHeader): void {
+  observeHeader(header: BlockHeader): void {
+    const { height, directoryDigest } = header;
     if (height > this.height) {
       if (directoryDigest.equals(this.directory.digest)) {
         this.height = height;
-        this.extendExpiry();
+        this.extendExpiry(header);
         this.notifier.notifyAll();
       } else if (height > this.requiredHeight) {
         this.requiredHeight = height;
@@ -51,19 +55,26 @@ export class DirectoryCache {
     return this.height >= this.requiredHeight;
   }
 
-  /** True unless a quorum, or since then a steady series of polls and receipts, has confirmed the directory. */
+  /** True unless a quorum has confirmed the epoch and the directory, and block time has kept pace with the clock since. */
   isExpired(): boolean {
-    return this.cluster.clock.getMillis() >= this.expiryMillis;
+    return this.cluster.clock.getMillis() >= this.currentMillis + MAX_AGE_MILLIS;
   }
 
-  /** Follows the answers of a quorum. */
-  renewExpiry(): void {
-    this.expiryMillis = this.cluster.clock.getMillis() + MAX_AGE_MILLIS;
+  recordConfirmation({ header, startMillis }: OrderEnd): void {
+    this.observeHeader(header);
+    this.currentMillis = startMillis;
+    this.blockTimeMillis = Number(header.timestampMillis);
   }
 
-  private extendExpiry(): void {
-    if (!this.isExpired()) {
-      this.renewExpiry();
+  /**
+   * A block adds only the block time that has passed, so a validator that releases old blocks slowly cannot prevent the expiry.
+   * Only a confirmation ends an expiry, because block time jumps after a pause.
+   */
+  private extendExpiry(header: BlockHeader): void {
+    const elapsedMillis = Number(header.timestampMillis) - this.blockTimeMillis;
+    if (!this.isExpired() && elapsedMillis > 0) {
+      this.currentMillis = Math.min(this.cluster.clock.getMillis(), this.currentMillis + elapsedMillis);
+      this.blockTimeMillis += elapsedMillis;
     }
   }
 
@@ -132,14 +143,15 @@ export class DirectoryCache {
   }
 
   private adoptDirectory(directory: KeyDirectory, checkpoint: Buffer): void {
-    const { height, directoryDigest } = verifyCheckpoint(this.cluster.genesis, checkpoint);
+    const header = verifyCheckpoint(this.cluster.genesis, checkpoint);
+    const { height, directoryDigest } = header;
     if (!directory.digest.equals(directoryDigest)) {
       throw new VerificationError(`directoryVersion=${directory.version} differs from the block at height=${height}`);
     }
     if (height > this.height) {
       this.height = height;
       this.directory = directory;
-      this.extendExpiry();
+      this.extendExpiry(header);
       this.notifier.notifyAll();
     }
   }

@@ -2,14 +2,14 @@
 import { TimeoutError, runWithTimeout, startInterval } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
 import { DirectoryCache } from "../cluster/directory-cache.js";
+import { createEndQuery } from "../cluster/end-query.js";
 import type { LinkPool } from "../cluster/link-pool.js";
-import { QUERY_TIMEOUT_MILLIS, queryCommitteeWithRetries, waitForResults } from "../cluster/quorum.js";
+import { QUERY_TIMEOUT_MILLIS, queryCommitteeWithRetries } from "../cluster/quorum.js";
 import { ClientError } from "../errors.js";
 import { drawPublicRandomBytes } from "../random.js";
 import { PayloadSealer } from "../sealing/sealer.js";
 import { type Attributes, encodeAttributes } from "../wire/attributes.js";
 import { createEncodedInstruction, isWithinLimits } from "../wire/envelope.js";
-import { computeQuorumSize } from "../wire/epoch.js";
 import type { PreparedInstruction } from "./instruction.js";
 import type { Request } from "./request.js";
 
@@ -38,8 +38,9 @@ export class InstructionPreparer {
   }
 
   async prepareInstruction(request: Request): Promise<PreparedInstruction> {
-    // One validator could present an old directory, whose keys a thief may hold.
-    if (request.isSealed && this.directoryCache.isExpired()) {
+    // A thief may hold the keys of an old directory, and in an old epoch a name may denote another member.
+    const hasName = request.recipients?.some((recipient) => typeof recipient === "string");
+    if ((request.isSealed || hasName) && this.directoryCache.isExpired()) {
       await (this.expiryRefresh ??= this.refreshFromQuorum().finally(() => (this.expiryRefresh = undefined)));
     }
     try {
@@ -97,16 +98,17 @@ export class InstructionPreparer {
   private resolveRecipients(recipients: (string | number)[]): number[] {
     const { members, epoch } = this.cluster.committee;
     const indexes = recipients.map((recipient) => {
-      const [member, namesake] = members.filter(
-        ({ name, memberIndex }) => recipient === name || recipient === memberIndex,
-      );
+      const [member, namesake] =
+        typeof recipient === "string"
+          ? this.cluster.findNameHolders(recipient)
+          : members.filter(({ memberIndex }) => recipient === memberIndex);
       if (namesake !== undefined) {
         throw new ClientError(
           "MALFORMED",
           `recipient=${JSON.stringify(recipient)} names several members; expected an index`,
         );
       }
-      if (member === undefined) {
+      if (member === undefined || !members.some(({ memberIndex }) => memberIndex === member.memberIndex)) {
         throw new ClientError(
           "UNKNOWN_RECIPIENT",
           `recipient=${JSON.stringify(recipient)} is no member of epoch=${epoch}`,
@@ -130,13 +132,8 @@ export class InstructionPreparer {
     this.nextRefresh ??= this.runningRefresh.then(async () => {
       this.runningRefresh = this.nextRefresh!.catch(() => {});
       this.nextRefresh = undefined;
-      await queryCommitteeWithRetries(cluster, this.signal, (channels, signal) =>
-        waitForResults(
-          channels.map(async (channel) => directoryCache.fetchDirectory(await channel, signal)),
-          computeQuorumSize(channels.length),
-        ),
-      );
-      directoryCache.renewExpiry();
+      // The directories of a quorum would not suffice: its honest validators may all lag behind a certified retirement.
+      directoryCache.recordConfirmation(await queryCommitteeWithRetries(cluster, this.signal, createEndQuery(cluster)));
       if (!this.isPolling) {
         this.isPolling = true;
         startInterval(cluster.clock, DIRECTORY_POLL_INTERVAL_MILLIS, this.signal, () => directoryCache.askNextLink());

@@ -17,6 +17,16 @@ export interface GatewayStatus {
   initialCredit?: string;
 }
 
+export interface ValidatorStatus {
+  phase: string;
+  role: string;
+  epoch: number;
+  lastSignedRound: string;
+  quorumRound: string;
+  certifiedHeight: string;
+  checkpoint: Buffer;
+}
+
 export interface SubmitRequest {
   envelopes: Buffer[];
   creditRequest?: { cost: number; hasPriority: boolean };
@@ -31,7 +41,7 @@ export interface SubmitResponse {
 export interface UnaryCalls {
   GetReceipt: [{ sequence: string }, ReceiptBatch];
   GetGatewayStatus: [{ listFinalSequences?: boolean }, GatewayStatus];
-  GetStatus: [object, { checkpoint: Buffer }];
+  GetStatus: [object, ValidatorStatus];
   GetEpochs: [{ knownEpoch: number }, { proofs: Buffer[] }];
   GetDirectory: [{ knownVersion: number }, { checkpoint: Buffer; version: number; publications: Buffer }];
   GetInboxHead: [{ knownHeight: string }, { head: InboxHeadProof | null; endOrdinal: string }];

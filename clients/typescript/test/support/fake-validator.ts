@@ -126,7 +126,15 @@ export class FakeValidator {
       case "GetEpochs":
         return { proofs: this.ledger.epochProofs.slice(request.knownEpoch, request.knownEpoch + 1) };
       case "GetStatus":
-        return { checkpoint: block.getCheckpoint() };
+        return {
+          phase: "ACTIVE",
+          role: "VOTING",
+          epoch: this.ledger.committee.epoch,
+          lastSignedRound: `${block.height}`,
+          quorumRound: `${block.height}`,
+          certifiedHeight: `${block.height}`,
+          checkpoint: block.getCheckpoint(),
+        };
       case "GetInboxHead":
         return {
           head: block.height > Number(request.knownHeight) ? block.getHeadProof(memberIndex) : null,

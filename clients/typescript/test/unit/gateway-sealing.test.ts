@@ -126,7 +126,7 @@ test("refuses a name that two members have", async (context) => {
   const { members } = cluster.ledger.committee;
   cluster.ledger.startEpoch({ members: members.with(3, { ...members[3]!, name: "bank-1" }) });
   const outcome = (await cluster.openGateway()).submit({ payload, recipients: ["bank-1"], isSealed: false });
-  await assert.rejects(outcome, /names several members/);
+  await assert.rejects(cluster.waitForResult(outcome), /names several members/);
 });
 
 test("seals nothing while it knows of a publication that no validator supplies", async (context) => {
@@ -137,4 +137,66 @@ test("seals nothing while it knows of a publication that no validator supplies",
   await cluster.publishKey(1);
   await cluster.waitForResult(gateway.submit({ payload }));
   await assert.rejects(cluster.waitForResult(gateway.submit({ payload, recipients: [1] })), { code: "UNAVAILABLE" });
+});
+
+test("seals nothing while its validators release old blocks slowly", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.waitForResult(gateway.submit({ payload, recipients: [1] }));
+  const firstHeight = cluster.ledger.blocks.length;
+  for (let count = 0; count < 8; count++) {
+    cluster.addBlock();
+  }
+  await cluster.publishKey(1);
+  const lastSignedRound = `${cluster.ledger.blocks.length}`;
+  const alterReply = (name: string, reply: object) => [name === "GetStatus" ? { ...reply, lastSignedRound } : reply];
+  for (let count = 1; count <= 8; count++) {
+    cluster.setAllFaults({ maxHeight: firstHeight + count, alterReply });
+    await cluster.clock.advanceTime(10_000);
+  }
+  const receivedCount = cluster.countReceivedContents();
+  await assert.rejects(cluster.waitForResult(gateway.submit({ payload, recipients: [1] })), { code: "UNAVAILABLE" });
+  assert.equal(cluster.countReceivedContents(), receivedCount);
+});
+
+test("seals for no retired key at its start, although a whole quorum lacks the retirement", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  const maxHeight = cluster.ledger.blocks.length;
+  await cluster.publishKey(1);
+  // Validator 0 lies, 1 has been cut off, and 2 has signed the round but lacks the checkpoint.
+  const lastSignedRound = `${maxHeight + 1}`;
+  cluster.setAllFaults({ maxHeight });
+  cluster.validators[2]!.setFaults({
+    maxHeight,
+    alterReply: (name, reply) => [name === "GetStatus" ? { ...reply, lastSignedRound } : reply],
+  });
+  cluster.validators[3]!.setFaults({ isFrozen: true });
+  const outcome = gateway.submit({ payload, recipients: [1] });
+  await cluster.clock.advanceTime(5_000);
+  cluster.setAllFaults({});
+  assert.equal((await cluster.waitForResult(outcome)).status, "final");
+});
+
+test("resolves a name in the current epoch, and a former name to its last holder", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.clock.advanceTime(1_000);
+  const { members } = cluster.ledger.committee;
+  cluster.ledger.startEpoch({
+    members: members.with(1, { ...members[1]!, name: "legacy" }).with(2, { ...members[2]!, name: "bank-1" }),
+  });
+  for (const name of ["bank-1", "bank-2"]) {
+    const { receipt } = await cluster.waitForResult(gateway.submit({ payload, recipients: [name], isSealed: false }));
+    assert.deepEqual(receipt.attributes.recipients, [2]);
+  }
+});
+
+test("refuses a name while no quorum confirms the epoch", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  cluster.validators.slice(2).forEach((validator) => validator.setFaults({ isDown: true }));
+  const outcome = gateway.submit({ payload, recipients: ["bank-1"], isSealed: false });
+  await assert.rejects(cluster.waitForResult(outcome), { code: "UNAVAILABLE" });
+  assert.equal(cluster.countReceivedContents(), 0);
 });

@@ -17,6 +17,7 @@ import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.gateway.internal.session.UnpreparedInstructionException;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -71,6 +72,18 @@ final class AddressedSubmitter {
         // The key's retention may have ended between the lookups.
         return reply.exceptionallyCompose(
                 cause -> CompletableFuture.failedFuture(isUnprepared(cause) ? failure : cause));
+    }
+
+    /** Fails unless the key has this content with one of the candidates as its recipients. It submits nothing. */
+    CompletableFuture<DurableSubmission> findInstruction(
+            String key, Bytes payload, boolean isSealed, List<Set<Integer>> candidates) {
+        CompletableFuture<DurableSubmission> reply = CompletableFuture.failedFuture(
+                new ClientException(ErrorCode.NOT_FOUND, "no known epoch has the recipients"));
+        for (Set<Integer> recipients : candidates) {
+            reply = reply.exceptionallyCompose(
+                    cause -> addRequest(key, new Instruction(payload, recipients, isSealed, null), null));
+        }
+        return reply;
     }
 
     private CompletableFuture<DurableSubmission> prepareAndSubmit(String key, Instruction instruction) {

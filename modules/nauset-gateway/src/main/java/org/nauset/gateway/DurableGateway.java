@@ -172,6 +172,18 @@ public final class DurableGateway implements AutoCloseable {
                         failure)));
     }
 
+    /**
+     * Answers the retry of a {@link #submitToNames} without the cluster, while {@link #resolveRecipients} waits for it. It submits
+     * nothing, and a failure decides nothing, because the names may denote other members in a later epoch.
+     */
+    public CompletableFuture<DurableSubmission> findByNames(
+            String idempotencyKey, Bytes payload, boolean isSealed, String recipientList) {
+        return KEY_FORMAT.matcher(idempotencyKey).matches()
+                ? GuardedFuture.createCopy(addressedSubmitter.findInstruction(
+                        idempotencyKey, payload, isSealed, RecipientNames.listResolutions(client, recipientList)))
+                : rejectKey();
+    }
+
     /** See {@link RecipientNames#resolveRecipients}. */
     public CompletableFuture<Set<Integer>> resolveRecipients(String list) {
         return RecipientNames.resolveRecipients(client, credentials, list);

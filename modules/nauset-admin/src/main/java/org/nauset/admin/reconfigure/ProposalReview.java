@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.MemberProfile;
 import org.nauset.protocol.control.ChangeState;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.crypto.NativeKeyDecoder;
 import org.nauset.protocol.encoding.Bytes;
@@ -125,6 +126,9 @@ public final class ProposalReview {
                 > 1) {
             throw new CommandException("name=" + member.name() + " occurs twice");
         }
+        if (previous == null || !previous.name().equals(member.name())) {
+            checkNameIsUnused(member);
+        }
         for (Member other : next.members()) {
             for (String address : List.of(member.peerAddress(), member.clientAddress())) {
                 if (other.memberIndex() != member.memberIndex()
@@ -145,6 +149,23 @@ public final class ProposalReview {
                                     != member.listPublicKeys().indexOf(key))) {
                 throw new CommandException("%s announces public_key=%s, which has been in use before"
                         .formatted(formatMember(member), key.toHex()));
+            }
+        }
+    }
+
+    /** A sender that has missed the change would otherwise pay the name's former holder. */
+    private void checkNameIsUnused(Member member) {
+        for (Epoch epoch : epochs.getEpochs()) {
+            for (Member other : epoch.committee().members()) {
+                if (other.name().equals(member.name()) && other.memberIndex() != member.memberIndex()) {
+                    throw new CommandException(
+                            "member %s announces name=%s, which member %s had in epoch=%s; expected a name that no other member has had, because senders address payments by name"
+                                    .formatted(
+                                            member.memberIndex(),
+                                            member.name(),
+                                            other.memberIndex(),
+                                            epoch.getNumber()));
+                }
             }
         }
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.admin.MemberProfile;
 import org.nauset.protocol.control.Announcement;
 import org.nauset.protocol.control.Proposal;
@@ -41,6 +42,23 @@ class ProposalReviewTest {
     void refusesAnotherMembersIndexOrName(int index, String name, String expectedReason) {
         Announcement announced = announceMember(index, name, "a:1");
         assertThatThrownBy(() -> checkProposal(announced.member(), announced)).hasMessageContaining(expectedReason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesANameThatAnotherMemberHasHad(boolean isRemoved) {
+        Member holder = EPOCH.committee().findMember(2);
+        ProposalBuilder builder = new ProposalBuilder(EPOCH.committee(), 0);
+        if (isRemoved) {
+            builder.removeMember(2);
+        } else {
+            builder.putMember(SampleChange.renameMember(holder, "legacy-bank"));
+        }
+        epochs = epochs.appendTrusted(SampleChange.createProof(new StartRecord(builder.build(), Signatures.NONE), 9));
+        Announcement announced = announceMember(7, holder.name(), "a:1");
+
+        assertThatThrownBy(() -> checkProposal(announced.member(), announced))
+                .hasMessageStartingWith("member 7 announces name=member-2, which member 2 had in epoch=0");
     }
 
     @Test

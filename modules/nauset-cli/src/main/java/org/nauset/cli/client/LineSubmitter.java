@@ -42,6 +42,8 @@ final class LineSubmitter {
     private static final long SIGNAL_GRACE_SECONDS = 5;
 
     private static final long POLL_MILLIS = 20;
+    private static final long MIN_RETRY_MILLIS = 250;
+    private static final long MAX_RETRY_MILLIS = 4000;
 
     private final Gateway gateway;
     private final GatewayClaim claim;
@@ -224,12 +226,27 @@ final class LineSubmitter {
             claim.waitUntilHeld(timeout);
             try {
                 // Sealing may wait for the cluster, so it must not hold the lock.
-                return submitUnlessStopped(gateway.sealInstruction(instructionFactory.apply(payload)));
+                return submitUnlessStopped(prepareInstruction(payload));
             } catch (ClientException e) {
                 if (e.getCode() != ErrorCode.OVERLOADED) {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** Names and keys cannot be confirmed while ordering is paused, which may last as long as the wait for a receipt. */
+    private PreparedInstruction prepareInstruction(Bytes payload) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        for (long delayMillis = MIN_RETRY_MILLIS; ; delayMillis = Math.min(2 * delayMillis, MAX_RETRY_MILLIS)) {
+            try {
+                return gateway.sealInstruction(instructionFactory.apply(payload));
+            } catch (ClientException e) {
+                if (e.getCode() != ErrorCode.UNAVAILABLE || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                    throw e;
+                }
+            }
+            Thread.sleep(delayMillis);
         }
     }
 

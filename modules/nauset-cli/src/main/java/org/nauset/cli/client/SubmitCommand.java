@@ -98,17 +98,19 @@ public final class SubmitCommand implements Callable<Integer> {
         try (ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             GatewaySettings settings = GatewaySettings.fromConfig(config).withOrdered(true);
-            Set<Integer> recipients = recipientLists.isEmpty()
-                    ? Set.of()
-                    : ClientException.joinCall(
-                            RecipientNames.resolveRecipients(context, credentials, String.join(",", recipientLists)));
+            // A run can outlast an epoch, so the names are resolved for each line.
             Function<Bytes, Instruction> instructionFactory = payload -> new Instruction(
                     payload,
-                    recipients,
-                    !recipients.isEmpty() && !isUnsealed,
+                    resolveRecipients(context, credentials),
+                    !recipientLists.isEmpty() && !isUnsealed,
                     lifetime == null ? null : Instant.now().plus(lifetime));
+            if (!recipientLists.isEmpty()) {
+                RecipientNames.parseList(String.join(",", recipientLists));
+            }
             try (GatewayClaim claim = GatewayClaim.acquire(context, credentials, timeout)) {
                 GatewayStart start = GatewayStart.discover(context, credentials, timeout);
+                // An unknown name fails before any input is read.
+                resolveRecipients(context, credentials);
                 // The discovery has fetched the current epoch, whose limit may be above that of the genesis.
                 PayloadReader input = new PayloadReader(
                         System.in,
@@ -128,6 +130,13 @@ public final class SubmitCommand implements Callable<Integer> {
                 }
             }
         }
+    }
+
+    private Set<Integer> resolveRecipients(ClientContext context, Credentials credentials) {
+        return recipientLists.isEmpty()
+                ? Set.of()
+                : ClientException.joinCall(
+                        RecipientNames.resolveRecipients(context, credentials, String.join(",", recipientLists)));
     }
 
     private void recordReceipt(Receipt receipt) {

@@ -1,13 +1,12 @@
 package org.nauset.client.sealing;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
@@ -21,7 +20,6 @@ import org.nauset.client.internal.query.QueryRunner;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.block.BlockHeader;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.slf4j.Logger;
@@ -29,9 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The verified key directory of one ClientContext. A sender must learn of a retired key before it seals for it, although f
- * validators lie. So a quorum is asked before the first sealing. After that, each receipt's checkpoint shows whether
- * it is current, and only a process that has stopped sealing asks a random validator every few seconds. If neither has
- * succeeded for MAX_AGE, or a poll's credentials are refused, the next sender asks a quorum again with its own credentials.
+ * validators lie, and must not resolve a name in an old epoch. So a quorum confirms a new block before the first sealing or name. After
+ * that, verified checkpoints extend the {@link DirectoryLease}, and a process without recent ones asks a random validator every few
+ * seconds. Once the lease has expired, or a poll's credentials are refused, the next sender asks a quorum again with its own credentials.
  *
  * <p>Thread-safe; no method blocks. A future fails with a ClientException, and its dependents must not block.
  */
@@ -60,10 +58,9 @@ public final class KeyDirectoryClient {
     /** Those of a sender since the last poll was due, or null if there is none. An earlier sender may be revoked by now. */
     private final AtomicReference<@Nullable Credentials> recentSender = new AtomicReference<>();
 
-    /** Until then, senders may seal without asking a quorum. */
-    private volatile long expiryNanos;
+    private final DirectoryLease lease;
 
-    private volatile boolean isPolling;
+    private final AtomicBoolean isPolling = new AtomicBoolean();
     private volatile boolean isClosed;
 
     /** Use {@link ClientContext#getKeyDirectoryClient}. */
@@ -74,7 +71,7 @@ public final class KeyDirectoryClient {
     KeyDirectoryClient(ClientContext context, LongSupplier nanoClock) {
         this.context = context;
         this.nanoClock = nanoClock;
-        expiryNanos = nanoClock.getAsLong();
+        lease = new DirectoryLease(nanoClock, MAX_AGE);
     }
 
     /** The longest verified prefix, which may be old. */
@@ -96,7 +93,10 @@ public final class KeyDirectoryClient {
         return versionFetch.requestRun(credentials);
     }
 
-    /** For a sender. The result has the keys of every checkpoint that the context had verified before the call. */
+    /**
+     * For a sender. The result has the keys of every checkpoint that the context had verified before the call, and the context's
+     * committee has been confirmed under a lease that is still valid.
+     */
     public CompletableFuture<KeyDirectory> fetchCurrentDirectory(Credentials credentials) {
         KeyDirectory current = findCurrentDirectory(credentials);
         return current != null ? CompletableFuture.completedFuture(current) : currentFetch.requestRun(credentials);
@@ -124,7 +124,7 @@ public final class KeyDirectoryClient {
         }
         BlockHeader header = context.getVerifier().getNewestHeader();
         KeyDirectory known = getDirectory();
-        return !isExpired() && coversHeader(known, header) ? known : null;
+        return !lease.isExpired() && coversHeader(known, header) ? known : null;
     }
 
     private KeyDirectory runVersionFetch(Credentials credentials) {
@@ -134,39 +134,26 @@ public final class KeyDirectoryClient {
     }
 
     private KeyDirectory runCurrentFetch(Credentials credentials) {
-        if (isExpired()) {
-            downloadFromQuorum(credentials);
-            renewExpiry();
+        return lease.isExpired() ? runConfirmedFetch(credentials) : downloadCurrentDirectory(credentials);
+    }
+
+    /** The directories of a quorum would not suffice: its honest validators may all lag behind a certified retirement. */
+    private KeyDirectory runConfirmedFetch(Credentials credentials) {
+        long startNanos = nanoClock.getAsLong();
+        checkOpen();
+        EndPositionQuery.findEnd(context, credentials, FETCH_TIMEOUT);
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        KeyDirectory confirmed = downloadCurrentDirectory(credentials);
+        if (header != null) {
+            lease.recordConfirmation(header, startNanos);
         }
-        if (!isPolling) {
-            isPolling = true;
+        if (!isPolling.getAndSet(true)) {
             schedulePoll(credentials);
         }
-        return downloadCurrentDirectory(credentials);
+        return confirmed;
     }
 
-    /** Unlike a confirmation, this waits for no block, which takes a second in an idle cluster. */
-    private void downloadFromQuorum(Credentials credentials) {
-        checkOpen();
-        QueryRunner.runCall(context, credentials, FETCH_TIMEOUT, this::checkOpen, runner -> {
-            Committee committee = runner.getCommittee();
-            Set<Integer> answeringIndexes = new HashSet<>();
-            return runner.<KeyDirectory, KeyDirectory>runQuery(
-                    this::downloadDirectory,
-                    CompletionRule.combineQuorum(committee, (validatorIndex, reply) -> {
-                        answeringIndexes.add(validatorIndex);
-                        return answeringIndexes.size() < committee.getQuorumSize() ? null : reply;
-                    }),
-                    QuerySchedule.createBroadcast(QuerySchedule.NEVER, MAX_FAILURE_COUNT),
-                    () -> "no quorum of validators has supplied the encryption keys");
-        });
-    }
-
-    private KeyDirectory runConfirmedFetch(Credentials credentials) {
-        return confirmDirectory(credentials, FETCH_TIMEOUT);
-    }
-
-    /** The blocking form of {@link #fetchConfirmedDirectory}. */
+    /** Like {@link #fetchConfirmedDirectory}, but it blocks, and starts no lease. */
     KeyDirectory confirmDirectory(Credentials credentials, Duration timeout) {
         checkOpen();
         EndPositionQuery.findEnd(context, credentials, timeout);
@@ -207,37 +194,37 @@ public final class KeyDirectoryClient {
     }
 
     private void schedulePoll(Credentials credentials) {
-        BlockHeader header = context.getVerifier().getNewestHeader();
         // The jitter separates processes that start together.
         long delayMillis = ThreadLocalRandom.current().nextLong(POLL_INTERVAL_MILLIS * 4 / 5, POLL_INTERVAL_MILLIS);
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(() -> pollUnlessCurrent(credentials, header));
+                .execute(() -> pollUnlessCurrent(credentials));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
-    private void pollUnlessCurrent(Credentials earlierCredentials, @Nullable BlockHeader earlierHeader) {
+    private void pollUnlessCurrent(Credentials earlierCredentials) {
         if (isClosed) {
             return;
         }
-        Credentials sender = recentSender.getAndSet(null);
-        BlockHeader header = context.getVerifier().getNewestHeader();
-        // A newer header alone does not suffice: a reader may be replaying old blocks.
-        if (sender != null && !Objects.equals(header, earlierHeader) && coversHeader(getDirectory(), header)) {
-            extendExpiry();
-            schedulePoll(sender);
+        Credentials credentials = Objects.requireNonNullElse(recentSender.getAndSet(null), earlierCredentials);
+        extendLease();
+        if (lease.getAgeNanos() < TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS * 4 / 5)) {
+            schedulePoll(credentials);
             return;
         }
-        Credentials credentials = Objects.requireNonNullElse(sender, earlierCredentials);
-        poll.requestRun(credentials).whenComplete((result, failure) -> {
+        pollValidator(credentials).whenComplete((result, failure) -> schedulePoll(credentials));
+    }
+
+    /** Completes once the reply of one random validator has been applied to the lease. */
+    CompletableFuture<KeyDirectory> pollValidator(Credentials credentials) {
+        return poll.requestRun(credentials).whenComplete((result, failure) -> {
             if (failure == null) {
-                extendExpiry();
+                extendLease();
             } else {
                 LOGGER.debug("A poll of the key directory has failed", failure);
                 if (SharedFetch.isCredentialsError(failure)) {
-                    expiryNanos = nanoClock.getAsLong();
+                    lease.endLease();
                 }
             }
-            schedulePoll(credentials);
         });
     }
 
@@ -253,18 +240,10 @@ public final class KeyDirectoryClient {
         }
     }
 
-    private boolean isExpired() {
-        return nanoClock.getAsLong() - expiryNanos >= 0;
-    }
-
-    private void renewExpiry() {
-        expiryNanos = nanoClock.getAsLong() + MAX_AGE.toNanos();
-    }
-
-    /** One validator or one checkpoint cannot end an expiry. */
-    private void extendExpiry() {
-        if (!isExpired()) {
-            renewExpiry();
+    private void extendLease() {
+        BlockHeader header = context.getVerifier().getNewestHeader();
+        if (header != null && coversHeader(getDirectory(), header)) {
+            lease.recordBlock(header);
         }
     }
 

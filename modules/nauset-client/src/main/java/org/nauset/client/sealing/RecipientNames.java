@@ -21,26 +21,22 @@ import org.nauset.protocol.grpc.ErrorCode;
 public final class RecipientNames {
     private static final Pattern INDEX_FORMAT = Pattern.compile("index:([0-9]{1,4})");
     private static final Pattern NAME_FORMAT = Pattern.compile("\\P{C}{1,1024}");
-    private static final int UNKNOWN = -1;
 
     private RecipientNames() {}
 
     /**
-     * A former member's name resolves too, so that the retry of an earlier payment finds its outcome; sealing refuses a new one.
-     * The result is already complete unless a name is unknown. It fails with MALFORMED if the list is invalid, or once a quorum
-     * has confirmed that no epoch has that name.
+     * Resolves names only in a confirmed epoch, because up to release 0.4.0 a change could pass a name to another member. A former
+     * name resolves to the last member that had it, so that the retry of an earlier payment finds its outcome; sealing refuses a new
+     * one for a removed member. The result is already complete if list has only indexes, or known names while the epoch is confirmed.
+     * It fails with MALFORMED if the list is invalid, or once a quorum has confirmed that no epoch has that name, and with
+     * UNAVAILABLE if the epoch cannot be confirmed.
      */
     public static CompletableFuture<Set<Integer>> resolveRecipients(
             ClientContext context, Credentials credentials, String list) {
         try {
             List<String> names = parseList(list);
-            List<Epoch> epochs = context.getEpochChain().getEpochs();
-            return areKnown(epochs, names)
-                    ? CompletableFuture.completedFuture(resolveNames(epochs, names))
-                    : context.getKeyDirectoryClient()
-                            .fetchConfirmedDirectory(credentials)
-                            .thenApply(directory ->
-                                    resolveNames(context.getEpochChain().getEpochs(), names));
+            return confirmEpoch(context, credentials, names)
+                    .thenApply(result -> resolveNames(context.getEpochChain().getEpochs(), names));
         } catch (ClientException exception) {
             return CompletableFuture.failedFuture(exception);
         }
@@ -79,43 +75,52 @@ public final class RecipientNames {
         return names;
     }
 
-    private static boolean areKnown(List<Epoch> epochs, List<String> names) {
-        return names.stream().allMatch(name -> findIndex(epochs, name) != UNKNOWN);
+    private static CompletableFuture<?> confirmEpoch(
+            ClientContext context, Credentials credentials, List<String> names) {
+        List<Epoch> epochs = context.getEpochChain().getEpochs();
+        if (names.stream().anyMatch(name -> findIndexes(epochs, name).size() != 1)) {
+            return context.getKeyDirectoryClient().fetchConfirmedDirectory(credentials);
+        }
+        // An index is never assigned twice.
+        return names.stream().allMatch(INDEX_FORMAT.asMatchPredicate())
+                ? CompletableFuture.completedFuture(null)
+                : context.getKeyDirectoryClient().fetchCurrentDirectory(credentials);
     }
 
     private static Set<Integer> resolveNames(List<Epoch> epochs, List<String> names) {
-        Set<Integer> indexes = new TreeSet<>();
+        Set<Integer> recipients = new TreeSet<>();
         for (String name : names) {
-            int index = findIndex(epochs, name);
-            if (index == UNKNOWN) {
+            List<Integer> indexes = findIndexes(epochs, name);
+            if (indexes.isEmpty()) {
                 throw new ClientException(
                         ErrorCode.MALFORMED,
                         "recipient=" + name + " is not a member; expected a member's name or index:N");
+            } else if (indexes.size() > 1) {
+                throw new ClientException(
+                        ErrorCode.MALFORMED,
+                        "recipient=" + name + " is the name of memberIndexes=" + indexes + "; expected index:N");
             }
-            indexes.add(index);
+            recipients.addAll(indexes);
         }
-        return indexes;
+        return recipients;
     }
 
-    private static int findIndex(List<Epoch> epochs, String name) {
+    /** The members with that name in the newest epoch that has any. */
+    private static List<Integer> findIndexes(List<Epoch> epochs, String name) {
         Matcher matcher = INDEX_FORMAT.matcher(name);
         if (matcher.matches()) {
             int index = Integer.parseInt(matcher.group(1));
-            return index < Member.MAX_MEMBER_COUNT ? index : UNKNOWN;
+            return index < Member.MAX_MEMBER_COUNT ? List.of(index) : List.of();
         }
         for (Epoch epoch : Lists.reverse(epochs)) {
             List<Integer> indexes = epoch.committee().members().stream()
                     .filter(member -> member.name().equals(name))
                     .map(Member::memberIndex)
                     .toList();
-            if (indexes.size() > 1) {
-                throw new ClientException(
-                        ErrorCode.MALFORMED,
-                        "recipient=" + name + " is the name of memberIndexes=" + indexes + "; expected index:N");
-            } else if (indexes.size() == 1) {
-                return indexes.get(0);
+            if (!indexes.isEmpty()) {
+                return indexes;
             }
         }
-        return UNKNOWN;
+        return List.of();
     }
 }

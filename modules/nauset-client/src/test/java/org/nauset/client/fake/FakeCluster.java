@@ -36,6 +36,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.control.Signatures;
 import org.nauset.protocol.control.StartRecord;
 import org.nauset.protocol.crypto.BlsKeys;
@@ -52,8 +53,10 @@ import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.version.ProtocolRules;
@@ -226,6 +229,18 @@ public final class FakeCluster implements AutoCloseable {
             ledger.setFormat(proposal.committee().getWireFormat());
             validators.forEach(validator -> validator.setEpochProofs(proof));
         }
+    }
+
+    /** Starts epoch 1, in which the member at toIndex has the former name of the one at fromIndex. */
+    public void passName(int fromIndex, int toIndex) {
+        Committee committee = genesis.createCommittee();
+        Member holder = committee.members().get(fromIndex);
+        Proposal proposal = new ProposalBuilder(committee, 0)
+                .putMember(SampleChange.renameMember(holder, holder.name() + "-legacy"))
+                .putMember(SampleChange.renameMember(committee.members().get(toIndex), holder.name()))
+                .build();
+        EpochProof proof = createEpochProof(proposal, validators.size());
+        validators.forEach(validator -> validator.setEpochProofs(proof));
     }
 
     /** Opens the gateway's next session as another process would. */

@@ -21,6 +21,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.protocol.api.ApiMessages;
@@ -140,6 +141,41 @@ class KeyDirectoryClientTest extends SealingFixture {
                 .hasMessageContainingAll("UNAVAILABLE", "closed");
     }
 
+    @Test
+    void pollsOfCutOffValidatorsDoNotExtendTheLease() {
+        AtomicLong nowNanos = new AtomicLong();
+        KeyDirectoryClient client = new KeyDirectoryClient(cluster.getContext(), nowNanos::get);
+        Credentials credentials = cluster.getGatewayCredentials(0);
+        client.fetchCurrentDirectory(credentials).join();
+        cluster.getValidators().forEach(validator -> validator.setBehavior(Behavior.CUT_OFF));
+        for (int pollCount = 0; pollCount < 20; pollCount++) {
+            nowNanos.addAndGet(KeyDirectoryClient.MAX_AGE.toNanos() / 4);
+            client.pollValidator(credentials).join();
+        }
+        client.close();
+
+        assertThat(client.findCurrentDirectory(credentials)).isNull();
+    }
+
+    /** Only the validator outside the first quorum has the retirement's checkpoint. */
+    @Test
+    void aLaggingQuorumHidesNoRetirementFromANewProcess() {
+        AtomicReference<DirectoryPage> oldPage = new AtomicReference<>();
+        setFilters(page -> oldPage.updateAndGet(first -> first == null ? page : first));
+        getClient().fetchVersion(cluster.getReaderCredentials(), 2).join();
+        keyrings.orderKey(2, true);
+        // Each validator lags for its first reply.
+        cluster.getValidators().forEach(validator -> {
+            AtomicInteger replyCount = new AtomicInteger();
+            validator.directoryFilter = page -> replyCount.getAndIncrement() > 0
+                    ? page
+                    : oldPage.get().toBuilder().clearPublications().build();
+        });
+
+        assertThat(cluster.openGateway(0).sealInstruction(SEALED).attributes().getDirectoryVersion())
+                .isEqualTo(3);
+    }
+
     /** The replay verifies one newer checkpoint per second, and does not reach the retirement within the timeout. */
     @Test
     void aReplayingReaderHidesNoRetirementFromAnIdleSender() {
@@ -202,6 +238,23 @@ class KeyDirectoryClientTest extends SealingFixture {
             assertThatThrownBy(() -> resolveRecipients(list))
                     .hasMessageContaining("recipient=" + list + " is not a member");
         }
+    }
+
+    /** Up to release 0.4.0, members could approve such a change. */
+    @Test
+    void aNameThatHasPassedToAnotherMemberResolvesInTheCurrentEpoch() {
+        cluster.passName(1, 2);
+
+        assertThat(resolveRecipients("member-1")).containsExactly(2);
+        assertThat(resolveRecipients("member-2")).containsExactly(2);
+    }
+
+    @Test
+    void onlyIndexesResolveWhileTheEpochIsUnconfirmed() {
+        cluster.getValidators().forEach(FakeValidator::crash);
+
+        assertThat(resolveRecipients("index:1")).containsExactly(1);
+        assertThatThrownBy(() -> resolveRecipients("member-1")).hasMessageStartingWith("UNAVAILABLE");
     }
 
     private Set<Integer> resolveRecipients(String list) {

@@ -6,11 +6,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
 import org.jspecify.annotations.Nullable;
@@ -115,16 +117,22 @@ final class InstructionResource implements HttpService.Resource {
         if (recipientList == null) {
             return gateway.submit(key, payload, deadline);
         }
-        return gateway.resolveRecipients(recipientList).thenCompose(recipients -> {
+        boolean isSealed = !"false".equals(sealed);
+        Function<Set<Integer>, CompletableFuture<DurableSubmission>> submitter = recipients -> {
             Instruction instruction;
             try {
-                instruction = new Instruction(payload, recipients, !"false".equals(sealed), deadline);
+                instruction = new Instruction(payload, recipients, isSealed, deadline);
             } catch (IllegalArgumentException exception) {
                 throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
             }
             body.lowerLimit(gateway.getMaxPayloadBytes(instruction));
             return gateway.submitToNames(key, instruction, recipientList);
-        });
+        };
+        CompletableFuture<Set<Integer>> resolution = gateway.resolveRecipients(recipientList);
+        return resolution.isDone()
+                ? resolution.thenCompose(submitter)
+                : gateway.findByNames(key, payload, isSealed, recipientList)
+                        .exceptionallyCompose(failure -> resolution.thenCompose(submitter));
     }
 
     /** The timeout releases the outcome's future, and does not affect the instruction. */

@@ -8,13 +8,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nauset.client.ClientContext;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableStatus;
@@ -66,6 +69,58 @@ class InstructionResourceTest {
 
             assertThat(censored.join().getFirstSequence()).isZero();
             assertThat(response.join().body()).contains("\"status\":\"final\",\"sequence\":1,");
+        }
+    }
+
+    /** The first process pays member 2 under the name that member 1 had. The second has no epoch file, and reaches no validator. */
+    @Test
+    void nameOfAnUnconfirmedEpochGivesNeitherAPaymentNorAConflict(@TempDir Path directory) throws Exception {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            cluster.getLedger().certifiesEmptyBlocks = true;
+            cluster.passName(1, 2);
+            assertThat(sendPayments(cluster, directory, true, "k0/member-1", "k1/member-3"))
+                    .satisfiesExactly(
+                            reply -> assertThat(reply.body()).contains("\"recipients\":[2]"),
+                            reply -> assertThat(reply.body()).contains("\"recipients\":[3]"));
+            cluster.getValidators().forEach(FakeValidator::crash);
+
+            assertThat(sendPayments(cluster, directory, false, "k0/member-1", "k1/member-3", "k2/member-1"))
+                    .extracting(HttpResponse::statusCode)
+                    .containsExactly(503, 200, 503);
+        }
+    }
+
+    /** @param payments each is a key and a recipient, separated by a slash */
+    private static List<HttpResponse<String>> sendPayments(
+            FakeCluster cluster, Path directory, boolean isReachable, String... payments) throws Exception {
+        try (ClientContext context = cluster.openContext(directory.resolve("epochs-" + isReachable));
+                DurableGateway gateway = DurableGateway.open(
+                        context,
+                        cluster.getGatewayCredentials(0),
+                        GatewaySettings.DEFAULTS,
+                        JournalSettings.createForSqlite(directory.resolve("journal.sqlite")));
+                HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 16);
+                HttpClient client = HttpClient.newHttpClient()) {
+            server.startServing(
+                    new ServiceHandler(new GatewayService(gateway, false), BearerToken.readOrCreate(directory)));
+            if (isReachable) {
+                FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
+            }
+            List<HttpResponse<String>> replies = new ArrayList<>();
+            for (String payment : payments) {
+                replies.add(client.send(
+                        HttpRequest.newBuilder(URI.create(server.getUrl() + "/v1/instructions/"
+                                        + payment.replace("/", "?sealed=false&wait_seconds=60&recipients=")))
+                                .header(
+                                        "Authorization",
+                                        "Bearer "
+                                                + Files.readString(directory.resolve("token"))
+                                                        .strip())
+                                .PUT(HttpRequest.BodyPublishers.ofString("pay 1"))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString()));
+            }
+            return replies;
         }
     }
 

@@ -36,6 +36,17 @@ public final class SampleChange {
     }
 
     /** Its validator key is createKey(2 * memberIndex), and its member key is the next. */
+    public static Member renameMember(Member member, String name) {
+        return new Member(
+                member.memberIndex(),
+                name,
+                member.peerAddress(),
+                member.clientAddress(),
+                member.validatorPublicKey(),
+                member.memberPublicKey(),
+                member.isAbsent());
+    }
+
     public static Member createMember(int memberIndex) {
         return new Member(
                 memberIndex,

@@ -339,6 +339,7 @@ public final class ConsensusCore implements EpochCore {
         if (context.getNowMillis() >= pendingRetryMillis) {
             pendingRetryMillis = context.getNowMillis() + PENDING_RETRY_MILLIS;
             admission.retryPendingUnits();
+            forwarding.removeExpiredEnvelopes();
         }
         deadlineMillis = Math.min(deadlineMillis, admission.retryDeferredUnits());
         deadlineMillis = Math.min(deadlineMillis, recovery.runStep());

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +40,8 @@ class SeededRunTest {
                         "fences",
                         "epoch_boundaries",
                         "version_activations",
+                        "envelopes_of_expiring_keys",
+                        "outcome_bad_signature",
                         "upgraded_validators",
                         "cancellations",
                         "power_losses_in_changes",
@@ -104,9 +105,11 @@ class SeededRunTest {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
-    /** A known issue: after flipped bytes and a restart, heights 44 and 45 stay unreadable offline in one data directory. */
+    /**
+     * In release 0.4.0, heights 44 and 45 stay unreadable offline in one data directory after flipped bytes and a restart. Later changes
+     * alter what the seed covers, so its passing proves no fix.
+     */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void repairsDataDirectoryAfterFlippedBytesAndRestart() {
         runSeeds(9_026_027, 9_026_027, WITH_FAULTS);
     }

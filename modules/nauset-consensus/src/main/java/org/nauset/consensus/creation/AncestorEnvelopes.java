@@ -151,12 +151,17 @@ public final class AncestorEnvelopes implements UnitAncestry {
     }
 
     @Override
-    public boolean mayPrecedePassedDeadline(Envelope envelope) {
+    public boolean mayPrecedePassedDeadline(Envelope envelope, long elapsedMillis) {
         return envelope.hasDeadlines()
                 && IntStream.range(0, envelope.getPayloadCount())
                         .mapToLong(envelope::getDeadlineMillis)
-                        .anyMatch(deadlineMillis ->
-                                time.minBlockMillis() <= deadlineMillis && deadlineMillis < time.clockMillis());
+                        .anyMatch(deadlineMillis -> time.minBlockMillis() <= deadlineMillis
+                                && deadlineMillis < time.clockMillis() - elapsedMillis);
+    }
+
+    @Override
+    public boolean hasValidSignature(Envelope envelope) {
+        return registry.verifyEnvelope(envelope) == Verdict.VALID;
     }
 
     @Override

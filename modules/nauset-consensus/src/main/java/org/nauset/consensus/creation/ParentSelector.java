@@ -1,6 +1,7 @@
 package org.nauset.consensus.creation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,9 @@ public final class ParentSelector {
     /** When the wait for the next own unit ends, even if peers complete further rounds; Long.MAX_VALUE until it starts. */
     private long deadlineMillis = Long.MAX_VALUE;
 
+    /** By creator, the round of its newest unit when a wait last timed out, or -1. */
+    private final long[] timeoutRounds;
+
     public ParentSelector(CoreContext context, UnitGraph graph, LinkableUnits linkableUnits, IntPredicate isFaulty) {
 
         quorumSize = context.cluster().getCommittee().getQuorumSize();
@@ -44,6 +48,8 @@ public final class ParentSelector {
         this.linkableUnits = linkableUnits;
         this.isFaulty = isFaulty;
         linkedRounds = new long[context.getValidatorCount()];
+        timeoutRounds = new long[context.getValidatorCount()];
+        Arrays.fill(timeoutRounds, -1);
     }
 
     long getQuorumRound() {
@@ -73,10 +79,7 @@ public final class ParentSelector {
         List<SignedHeader> admitted = listUnits(parentRound, _ -> true);
         List<SignedHeader> selected = listPreferredUnits(parentRound);
         if (selected.size() < quorumSize) {
-
-            deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + PARENT_TIMEOUT_MILLIS);
-            boolean isWaiting = context.getNowMillis() < deadlineMillis;
-            selected = isWaiting ? List.of() : admitted;
+            selected = shouldAwaitPreferredUnits() ? List.of() : admitted;
         }
         if (!selected.isEmpty()) {
             deadlineMillis = Long.MAX_VALUE;
@@ -106,6 +109,25 @@ public final class ParentSelector {
             }
         }
         return parents;
+    }
+
+    /**
+     * A wait can succeed only if q trusted creators still create units. So while more than f are faulty or cut off, the timeout is paid
+     * once, and not in every round.
+     */
+    private boolean shouldAwaitPreferredUnits() {
+        long activeCount = IntStream.range(0, timeoutRounds.length)
+                .filter(creator -> !isFaulty.test(creator) && graph.getNewestRound(creator) > timeoutRounds[creator])
+                .count();
+        if (activeCount < quorumSize) {
+            return false;
+        }
+        deadlineMillis = Math.min(deadlineMillis, context.getNowMillis() + PARENT_TIMEOUT_MILLIS);
+        if (context.getNowMillis() < deadlineMillis) {
+            return true;
+        }
+        Arrays.setAll(timeoutRounds, graph::getNewestRound);
+        return false;
     }
 
     /** The units of trusted creators and, if they are no quorum, those that a trusted creator has linked. */

@@ -111,15 +111,7 @@ public final class EpochRunner {
         int ownIndex = settings.apply(storedCluster.getCommittee()).validatorIndex();
         Ledger ledger = new Ledger(storedCluster);
         directory = new PeerDirectory(ports.network());
-        context = new RunnerContext(
-                ownIndex,
-                settings,
-                secrets,
-                proofs,
-                ledger,
-                new StaleEnvelopeFilter(ports.envelopes(), ledger.getRegistry()),
-                directory,
-                ports);
+        context = new RunnerContext(ownIndex, settings, secrets, proofs, ledger, directory, ports);
         proofExchange = new ProofExchange(proofs, ports);
         followers = new FollowerService(ownIndex, directory, ports);
     }
@@ -419,8 +411,6 @@ public final class EpochRunner {
 
     private void replaceSession(EpochSession.PreparedEpoch prepared, @Nullable CertifiedChain earlierChain) {
         EpochSession previous = getSession();
-        context.envelopes()
-                .changeCommittee(previous.getCommittee(), prepared.cluster().getCommittee());
         startSession(prepared, earlierChain);
         if (previous.core instanceof ConsensusCore previousCore && getSession().core instanceof ConsensusCore core) {
             core.inheritTime(previousCore);

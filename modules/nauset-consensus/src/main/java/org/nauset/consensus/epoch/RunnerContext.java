@@ -17,7 +17,6 @@ record RunnerContext(
         EpochSecrets secrets,
         StoredProofs proofs,
         Ledger ledger,
-        StaleEnvelopeFilter envelopes,
         PeerDirectory directory,
         RunnerPorts ports) {
     boolean isObserver() {
@@ -35,6 +34,6 @@ record RunnerContext(
                 committee.members().stream().mapToInt(Member::memberIndex),
                 ownMemberIndex,
                 directory::addForker);
-        return ports.createCorePorts(tasks, network, envelopes);
+        return ports.createCorePorts(tasks, network, ports.envelopes());
     }
 }

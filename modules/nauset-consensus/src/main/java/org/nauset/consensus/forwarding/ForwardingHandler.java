@@ -162,6 +162,11 @@ public final class ForwardingHandler extends ForwardingEnvelopeQueue implements 
         probingPeers.clear();
     }
 
+    /** Call regularly, also while unit creation pauses. */
+    public void removeExpiredEnvelopes() {
+        proxyQueue.removeExpiredItems();
+    }
+
     public void handleCertifiedOwnUnit(long round) {
         certifiedOwnRound = Math.max(certifiedOwnRound, round);
     }

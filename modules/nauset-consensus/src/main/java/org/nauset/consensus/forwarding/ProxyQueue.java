@@ -9,8 +9,10 @@ import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.ledger.ClientRegistry;
 import org.nauset.consensus.ledger.Verdict;
+import org.nauset.consensus.port.DeadlineDeferral;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.port.UnitAncestry;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.unit.UnitPayload;
@@ -32,13 +34,16 @@ final class ProxyQueue {
     /** The sender has tried another proxy by then. */
     private static final int LIFETIME_UNIT_COUNT = 8;
 
+    /** Applies while this validator creates few units or none. */
+    private static final long LIFETIME_MILLIS = 5000;
+
     /** The spare uplink of this time is kept for a burst. It exceeds the burst of a {@link Proxy}. */
     private static final long MAX_BURST_MILLIS = 300;
 
     /** Senders act on allowances of about this age, so a burst of own envelopes does not revoke them at once. */
     private static final double GRANT_DECAY_MILLIS = 1000;
 
-    private record Item(Envelope envelope, long receivedMillis, long unitIndex) {}
+    private record Item(Envelope envelope, long receivedMillis, long unitIndex, DeadlineDeferral deferral) {}
 
     private static final class Sender {
         final Deque<Item> items = new ArrayDeque<>();
@@ -117,7 +122,8 @@ final class ProxyQueue {
                     && sender.sizeBytes < parameters.maxUnitBytes();
             if (hasSpace && !sender.isForger && registry.isExecutable(envelope) && !registry.isObsolete(envelope)) {
                 sender.addUsage(envelope, 1);
-                accepted.add(envelope);
+                // The envelope is a slice of the message, all of which it would keep reachable.
+                accepted.add(Envelope.decode(Bytes.wrap(envelope.getEncoded().toByteArray())));
             }
         }
         if (!accepted.isEmpty()) {
@@ -146,8 +152,12 @@ final class ProxyQueue {
                 availableBytes + grantedBytesPerSecond / 1000 * elapsedMillis,
                 grantedBytesPerSecond / 1000 * MAX_BURST_MILLIS);
         senders.forEach(sender -> sender.usage.recordAmount(0, context.getNowMillis()));
+        removeExpiredItems();
+    }
+
+    void removeExpiredItems() {
         waitingSenders.removeIf(sender -> {
-            while (!sender.items.isEmpty() && sender.items.getFirst().unitIndex() + LIFETIME_UNIT_COUNT < unitIndex) {
+            while (!sender.items.isEmpty() && isExpired(sender.items.getFirst())) {
                 sender.removeFirst();
             }
             return sender.items.isEmpty();
@@ -184,7 +194,7 @@ final class ProxyQueue {
             Envelope envelope = item.envelope();
             if (!registry.isObsolete(envelope) && ancestry.findCopy(envelope) == null) {
                 if (item.receivedMillis() > ancestry.getMaxAcceptedMillis()
-                        || ancestry.mayPrecedePassedDeadline(envelope)
+                        || tryDeferSender(sender, ancestry)
                         || !unit.addEnvelope(envelope)) {
                     blockedSenders.add(sender);
                     continue;
@@ -205,6 +215,23 @@ final class ProxyQueue {
         return envelopes;
     }
 
+    /** If the sender's first item is deferred, so are all behind it, which keeps their deferrals from adding up. */
+    private boolean tryDeferSender(Sender sender, UnitAncestry ancestry) {
+        boolean isDeferred = false;
+        for (Item item : sender.items) {
+            isDeferred = item.deferral().tryDefer(item.envelope(), ancestry, isDeferred, context.getNowMillis());
+            if (!isDeferred) {
+                break;
+            }
+        }
+        return isDeferred;
+    }
+
+    private boolean isExpired(Item item) {
+        return item.unitIndex() + LIFETIME_UNIT_COUNT < unitIndex
+                || item.receivedMillis() + LIFETIME_MILLIS < context.getNowMillis();
+    }
+
     private void handleVerdict(Sender sender, List<Envelope> envelopes, boolean isValid) {
         sender.isForger |= !isValid;
         if (sender.isForger) {
@@ -213,6 +240,7 @@ final class ProxyQueue {
         if (sender.items.isEmpty()) {
             waitingSenders.addLast(sender);
         }
-        envelopes.forEach(envelope -> sender.items.addLast(new Item(envelope, context.getNowMillis(), unitIndex)));
+        envelopes.forEach(envelope ->
+                sender.items.addLast(new Item(envelope, context.getNowMillis(), unitIndex, new DeadlineDeferral())));
     }
 }

@@ -22,8 +22,8 @@ public interface EnvelopeQueue {
     void updateLoad(ClusterLoad load);
 
     /**
-     * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, in arrival order per gateway.
-     * It omits those that ancestry already holds.
+     * Removes envelopes for the next unit, as many as one UnitPayloadBuilder accepts, with each gateway's ordered ones in arrival order.
+     * It omits those that ancestry already holds. Each is validly signed and in the right format for the current epoch.
      */
     List<Envelope> takeEnvelopes(UnitAncestry ancestry);
 

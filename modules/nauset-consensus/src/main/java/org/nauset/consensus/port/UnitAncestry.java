@@ -15,8 +15,11 @@ public interface UnitAncestry {
     /** The unit's block could be dated over 1 s before an envelope that was accepted after this monotonic time. */
     long getMaxAcceptedMillis();
 
-    /** Whether a deadline in envelope has passed by the own clock, and the unit's block could still be dated before it. */
-    boolean mayPrecedePassedDeadline(Envelope envelope);
+    /** Whether the unit's block could be dated before a deadline in envelope that had passed elapsedMillis ago by the own clock. */
+    boolean mayPrecedePassedDeadline(Envelope envelope, long elapsedMillis);
+
+    /** Checks the envelope's signature under the keys of the unit's epoch. */
+    boolean hasValidSignature(Envelope envelope);
 
     /** Whether the ancestors' clocks limit the unit's timestamp, so that its payload needs space for the own clock. */
     boolean needsClockFrame();

@@ -1,5 +1,6 @@
 package org.nauset.simulator.check;
 
+import com.google.common.base.Suppliers;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -8,18 +9,23 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.block.BatchUnit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.crypto.VerifyingKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.unit.UnitReference;
 import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.simulator.engine.SimulationContext;
@@ -34,6 +40,7 @@ public final class LedgerChecker {
     private final ChangeChecker changes;
     private final InboxChecker inboxes;
     private final Map<Digest, ClientModel> clients = new HashMap<>();
+    private final Map<Digest, Supplier<VerifyingKey>> clientKeys = new HashMap<>();
     /** By height, the first header digest that was certified or signed by an honest validator. */
     private final NavigableMap<Long, Digest> headerDigests = new TreeMap<>();
     /** The highest height of an honest validator's share. */
@@ -174,8 +181,25 @@ public final class LedgerChecker {
         return client == null ? 0 : client.getSigningMicros(envelope);
     }
 
-    private ClientModel addClient(ClientIdentity identity, boolean isEnrolled) {
+    /** Uses no validator's registry. */
+    public boolean isValidlySigned(Envelope envelope, Committee committee) {
+        VerifyingKey key;
+        if (envelope.getKind().isSignedByMember()) {
+            Member member = committee.findMember(envelope.decodeSigningMember());
+            key = member == null ? null : decodeKey(member.memberPublicKey());
+        } else {
+            Supplier<VerifyingKey> clientKey = clientKeys.get(envelope.getClientId());
+            key = clientKey == null ? null : clientKey.get();
+        }
+        return key != null && envelope.verifySignature(clusterContext.getSigningContext(), key);
+    }
 
+    private VerifyingKey decodeKey(Bytes publicKey) {
+        return clusterContext.getSchemes().decodeEd25519Key(publicKey.toByteArray());
+    }
+
+    private ClientModel addClient(ClientIdentity identity, boolean isEnrolled) {
+        clientKeys.putIfAbsent(identity.computeId(), Suppliers.memoize(() -> decodeKey(identity.publicKey())));
         return clients.computeIfAbsent(
                 identity.computeId(),
                 unusedId -> new ClientModel(context, identity.memberIndex(), changes, inboxes, isEnrolled));

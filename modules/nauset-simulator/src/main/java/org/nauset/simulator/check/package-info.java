@@ -6,6 +6,7 @@
  *   <li><b>At every step.</b> agreement: All certified blocks, and all honest checkpoint shares, have one header per
  *       height. No share is above its epoch's last height.
  *   <li>no_equivocation: No honest validator sends two units for a round, across restarts.
+ *   <li>valid_signatures: Every envelope in an honest unit is validly signed under the keys of the unit's epoch.
  *   <li>durable_admission: No validator admits its own unit before it is durable.
  *   <li>stored_before_skipped: No honest validator passes a height that no honest validator has stored.
  *   <li>durable_snapshot: A validator restarts at or above the snapshot height that it has claimed, unless it lost

@@ -24,8 +24,10 @@ import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.simulator.check.EpochCheckers;
 import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.simulator.engine.SimulationContext;
@@ -257,7 +259,9 @@ final class ProcessMonitor {
     private void checkSentMessage(PeerMessage message) {
         switch (message) {
             case UnitMessage unitMessage -> {
-                checkSentHeader(unitMessage.unit().signedHeader());
+                if (checkSentHeader(unitMessage.unit().signedHeader())) {
+                    checkSignatures(unitMessage.unit());
+                }
                 if (unitMessage.unit().getHeader().creator() == committeeIndex) {
                     checkers.blockTime()
                             .recordUnit(unitMessage.unit(), validator.getSkewEndMicros(), this::countCorrectPeers);
@@ -280,7 +284,20 @@ final class ProcessMonitor {
         }
     }
 
-    private void checkSentHeader(@Nullable SignedHeader header) {
+    private void checkSignatures(Unit unit) {
+        Committee committee = checkers.committee();
+        for (Envelope envelope :
+                UnitPayload.parseEnvelopes(unit.payload(), committee.parameters(), committee.protocolVersion())) {
+            checkCondition(
+                    cluster.ledger.isValidlySigned(envelope, committee),
+                    "valid_signatures",
+                    () -> "included a badly signed envelope of kind=" + envelope.getKind() + " in unit="
+                            + unit.getReference());
+        }
+    }
+
+    /** Returns true for an own header that this validator has not sent before. */
+    private boolean checkSentHeader(@Nullable SignedHeader header) {
         if (header != null
                 && header.getReference().creator() == committeeIndex
                 && checkers.signing().checkSentUnit(header)) {
@@ -290,7 +307,9 @@ final class ProcessMonitor {
             if (header.getReference().round() > replayedOwnRound) {
                 validator.handleNewUnit();
             }
+            return true;
         }
+        return false;
     }
 
     private void checkCondition(boolean condition, String invariant, Supplier<String> detail) {

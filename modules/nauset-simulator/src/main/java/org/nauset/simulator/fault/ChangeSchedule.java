@@ -39,6 +39,7 @@ public final class ChangeSchedule {
     private final SimulatedConsortium consortium;
     private final ChangeChecker changes;
     private final RollingUpgrade upgrade;
+    private final ExpiringMemberKeys expiringKeys;
     private final int lastEpoch;
 
     /** The records that the members have approved in the current state. */
@@ -62,6 +63,7 @@ public final class ChangeSchedule {
         consortium = cluster.getConsortium();
         upgrade = RollingUpgrade.scheduleUpgrades(cluster, periodMicros);
         changes = cluster.getLedger().getChanges();
+        expiringKeys = new ExpiringMemberKeys(cluster);
     }
 
     /** Call at time 0. Changes continue after periodMicros until lastEpoch has started. */
@@ -76,6 +78,10 @@ public final class ChangeSchedule {
         ChangeState change = changes.getChange();
         if (changes.getCommittee().epoch() != observedEpoch || change.counter() != observedCounter) {
             planAction(change);
+        }
+        if (change.start() != null) {
+            expiringKeys.submitRegistrations(
+                    changes.getCommittee(), change.getStart().proposal().committee(), POLL_INTERVAL_MICROS);
         }
         if (pendingRecords.isEmpty()) {
             boolean isBlocked = isBlocked(change);

@@ -70,8 +70,13 @@ final class ModelAdmission implements Clock, UnitAncestry {
     }
 
     @Override
-    public boolean mayPrecedePassedDeadline(Envelope envelope) {
+    public boolean mayPrecedePassedDeadline(Envelope envelope, long elapsedMillis) {
         return false;
+    }
+
+    @Override
+    public boolean hasValidSignature(Envelope envelope) {
+        return true;
     }
 
     @Override

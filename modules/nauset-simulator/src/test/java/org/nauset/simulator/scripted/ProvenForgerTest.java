@@ -46,4 +46,29 @@ class ProvenForgerTest {
         assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(12)))
                 .hasSize(201);
     }
+
+    @Test
+    void quorumThatKeepsNeedingTheForgerWaitsOnlyOnce() {
+        cluster.stopValidator(0);
+        cluster.runFor(5000);
+        long height = cluster.getReportedHeight();
+
+        cluster.runFor(5000);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height + 50);
+    }
+
+    @Test
+    void forgerIsAvoidedAgainOnceTheHonestValidatorsAreAQuorum() {
+        cluster.stopValidator(0);
+        cluster.runFor(5000);
+        cluster.startValidator(0);
+        cluster.runLoad(200, 500, List.of(1, 2));
+        long height = cluster.getReportedHeight();
+
+        cluster.getValidator(0).changePauseCount(1);
+        cluster.runFor(1500);
+
+        assertThat(cluster.getReportedHeight()).isLessThan(height + 8);
+    }
 }

@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Digest;
 
-/** Tracks each gateway's queued envelopes, so that a member's busy gateways cannot starve its others. Not thread-safe. */
+/** Tracks each gateway's queued envelopes, so that a member's busy gateways cannot starve its others. The member's own key counts as one more gateway. Not thread-safe. */
 final class GatewayShares {
     private static final class QueuedGateway {
         int envelopeCount;
@@ -38,6 +38,10 @@ final class GatewayShares {
                         <= envelopeCountsByMember[memberIndex];
     }
 
+    boolean hasQueuedEnvelope(Digest gatewayId) {
+        return gatewaysById.containsKey(gatewayId);
+    }
+
     /** Returns the gateway's newest queued submission, or null if there is none or its run is full. */
     @Nullable
     Submission findOpenRunTail(Digest gatewayId) {
@@ -47,8 +51,7 @@ final class GatewayShares {
 
     void recordQueued(Submission submission) {
         envelopeCountsByMember[submission.memberIndex]++;
-        QueuedGateway gateway =
-                gatewaysById.computeIfAbsent(submission.envelope.getClientId(), _ -> new QueuedGateway(submission));
+        QueuedGateway gateway = gatewaysById.computeIfAbsent(submission.signerId, _ -> new QueuedGateway(submission));
         if (gateway.envelopeCount++ == 0) {
             gatewayCountsByMember[submission.memberIndex]++;
         } else if (submission.compareTo(gateway.newest) > 0) {
@@ -58,7 +61,7 @@ final class GatewayShares {
 
     void recordTaken(Submission submission) {
         envelopeCountsByMember[submission.memberIndex]--;
-        Digest gatewayId = submission.envelope.getClientId();
+        Digest gatewayId = submission.signerId;
         if (--Objects.requireNonNull(gatewaysById.get(gatewayId)).envelopeCount == 0) {
             gatewaysById.remove(gatewayId);
             gatewayCountsByMember[submission.memberIndex]--;

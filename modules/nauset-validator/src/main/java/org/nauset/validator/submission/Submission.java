@@ -2,8 +2,11 @@ package org.nauset.validator.submission;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.nauset.consensus.port.DeadlineDeferral;
 import org.nauset.protocol.api.CreditCost;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.KeyPublication;
 
 /** An accepted envelope that is not final yet. The natural order is the order of inclusion in units. */
 final class Submission implements Comparable<Submission> {
@@ -11,12 +14,19 @@ final class Submission implements Comparable<Submission> {
     private static final int MAX_LISTENER_COUNT = 8;
 
     final Envelope envelope;
+    /** See {@link #computeSignerId}. */
+    final Digest signerId;
+
     final int memberIndex;
     final int cost;
     final int creditCost;
     final long acceptedMillis;
     /** Changes only while this submission is not queued. */
     EnvelopeRun run;
+
+    final DeadlineDeferral deferral = new DeadlineDeferral();
+    /** The signature was checked in this epoch, or in a later one that began during the check. */
+    int verifiedEpoch;
 
     boolean wasHeld;
 
@@ -25,12 +35,20 @@ final class Submission implements Comparable<Submission> {
 
     Submission(Envelope envelope, int memberIndex, int cost, long acceptedMillis, EnvelopeRun run, long arrivalIndex) {
         this.envelope = envelope;
+        signerId = computeSignerId(envelope);
         this.memberIndex = memberIndex;
         this.cost = cost;
         creditCost = CreditCost.computeCost(envelope);
         this.acceptedMillis = acceptedMillis;
         this.run = run;
         this.arrivalIndex = arrivalIndex;
+    }
+
+    /** The gateway's ID, or the member's if the member signs. A revocation has its subject's client ID, but must not share its queue. */
+    static Digest computeSignerId(Envelope envelope) {
+        return envelope.getKind().isSignedByMember()
+                ? KeyPublication.computeClientId(envelope.decodeSigningMember())
+                : envelope.getClientId();
     }
 
     List<OutcomeListener> getListeners() {

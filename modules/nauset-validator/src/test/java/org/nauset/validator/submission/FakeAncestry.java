@@ -9,6 +9,7 @@ import org.nauset.protocol.envelope.Envelope;
 
 public final class FakeAncestry implements UnitAncestry {
     final Set<Envelope> finalEnvelopes = new HashSet<>();
+    final Set<Envelope> invalidEnvelopes = new HashSet<>();
     final Map<Envelope, Copy> copies = new HashMap<>();
     long maxAcceptedMillis = Long.MAX_VALUE;
 
@@ -18,8 +19,13 @@ public final class FakeAncestry implements UnitAncestry {
     }
 
     @Override
-    public boolean mayPrecedePassedDeadline(Envelope envelope) {
+    public boolean mayPrecedePassedDeadline(Envelope envelope, long elapsedMillis) {
         return false;
+    }
+
+    @Override
+    public boolean hasValidSignature(Envelope envelope) {
+        return !invalidEnvelopes.contains(envelope);
     }
 
     @Override

@@ -41,6 +41,7 @@ final class SubmissionQueueTest {
     private final TestEnvelopes envelopes = new TestEnvelopes();
     private final AtomicInteger wakeUpCount = new AtomicInteger();
     private final List<Long> latencies = new ArrayList<>();
+    private final List<EnvelopeOutcome> outcomes = new ArrayList<>();
     private final SubmissionQueue queue =
             new SubmissionQueue(GENESIS, OWN_INDEX, clock, wakeUpCount::incrementAndGet, latencies::add);
 
@@ -70,6 +71,60 @@ final class SubmissionQueueTest {
                     .isEqualTo(AdmissionResult.ACCEPTED);
         }
         assertThat(queue.takeEnvelopes(ancestry)).hasSize(parameters.maxUnitEnvelopes());
+    }
+
+    @Test
+    void checksAMemberSignatureAgainInALaterEpochHoweverManyUnitsHavePassed() {
+        Envelope stale = envelopes.createRevocation(0, 0);
+        Envelope valid = envelopes.createRevocation(1, 0);
+        clock.advanceTime(1);
+        queue.submitEnvelope(stale, 0, _ -> true, (_, outcome) -> outcomes.add(outcome));
+        queue.submitEnvelope(valid, 1, _ -> true, (_, _) -> {});
+        startNextEpoch();
+        ancestry.invalidEnvelopes.add(stale);
+        ancestry.maxAcceptedMillis = clock.getMonotonicMillis() - 1;
+        IntStream.range(0, 2000)
+                .forEach(_ -> assertThat(queue.takeEnvelopes(ancestry)).isEmpty());
+        ancestry.maxAcceptedMillis = Long.MAX_VALUE;
+
+        assertThat(queue.takeEnvelopes(ancestry)).containsExactly(valid);
+        assertThat(outcomes).containsExactly(EnvelopeOutcome.BAD_SIGNATURE);
+        assertThat(queue.getStatistics().outstandingCount()).isOne();
+    }
+
+    @Test
+    void checksAMemberSignatureAgainIfTheEpochChangedDuringItsCheck() {
+        Envelope stale = envelopes.createRevocation(0, 0);
+        ancestry.invalidEnvelopes.add(stale);
+
+        queue.submitEnvelope(
+                stale,
+                0,
+                _ -> {
+                    startNextEpoch();
+                    return true;
+                },
+                (_, outcome) -> outcomes.add(outcome));
+
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        assertThat(outcomes).containsExactly(EnvelopeOutcome.BAD_SIGNATURE);
+    }
+
+    @Test
+    void acceptsARevocationWhileGatewaysFillTheirMembersShare() {
+        for (int gateway = 0;
+                submitEnvelope(envelopes.createEnvelope(0, gateway, 0, 1, 30_000)) == AdmissionResult.ACCEPTED; ) {
+            gateway++;
+        }
+        for (int gateway = 100_000;
+                submitEnvelope(envelopes.createEnvelope(0, gateway, 0, 1, 0)) == AdmissionResult.ACCEPTED; ) {
+            gateway++;
+        }
+
+        assertThat(queue.submitEnvelope(envelopes.createRevocation(0, 0), 0, _ -> true, (_, _) -> {}))
+                .isEqualTo(AdmissionResult.ACCEPTED);
+        assertThat(queue.submitEnvelope(envelopes.createRevocation(0, 1), 0, _ -> true, (_, _) -> {}))
+                .isEqualTo(AdmissionResult.OVERLOADED);
     }
 
     @Test
@@ -352,6 +407,11 @@ final class SubmissionQueueTest {
                         .toList());
             }
         }
+    }
+
+    private void startNextEpoch() {
+        queue.setCommittee(
+                new ProposalBuilder(GENESIS.createCommittee(), 0).build().committee());
     }
 
     private AdmissionResult submitEnvelope(Envelope envelope) {

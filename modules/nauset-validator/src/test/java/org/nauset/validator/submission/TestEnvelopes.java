@@ -9,6 +9,8 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.genesis.ClientRole;
 
 /** Creates envelopes whose signatures are distinct but not valid; the queue leaves verification to its caller. */
 final class TestEnvelopes implements SigningKey {
@@ -35,6 +37,12 @@ final class TestEnvelopes implements SigningKey {
                 new Digest(memberIndex, gatewayIndex, 0, 0),
                 sequence,
                 Collections.nCopies(payloadCount, Bytes.wrap(new byte[payloadBytes])));
+    }
+
+    Envelope createRevocation(int memberIndex, int gatewayIndex) {
+        Bytes publicKey = new Digest(gatewayIndex, 0, 0, 0).toBytes();
+        return Envelope.signRegistration(
+                CONTEXT, this, EntryKind.REVOCATION, new ClientIdentity(ClientRole.GATEWAY, memberIndex, publicKey));
     }
 
     /** Stands for an instruction of 300 bytes, whatever the envelope holds. */

@@ -78,7 +78,8 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [archive-latency](archive-latency.md) | What the archive costs in latency | Current |
 | [long-history](long-history.md) | Costs that must not grow with the history | Current |
 | [idle-log](idle-log.md) | The growth of an idle cluster's log | Current |
-| [object-storage](object-storage.md) | The archive in an S3 bucket | Current |
+| [object-storage](object-storage.md) | The archive in an S3 bucket | Current, but its checks are replaced by [object-verification](object-verification.md) |
+| [object-verification](object-verification.md) | Which objects a validator claims, and how it tells a failed object from a failed store | Current |
 
 ## Overload and gateway routing
 

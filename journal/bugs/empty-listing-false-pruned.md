@@ -19,3 +19,5 @@ listed nothing at first, or got the objects after that listing.
 
 **Tests.** `ObjectStorageTest.emptyListingPrunesNothingAfterTheLossOfBothVolumes` and `listsAgainBeforeItAbandonsHeights` failed without the fix.
 `newBucketConfirmsALossOnceItListsAnUpload` excludes the first option.
+
+**Replaced** by [hidden-objects-false-pruned](hidden-objects-false-pruned.md), which takes the first option.

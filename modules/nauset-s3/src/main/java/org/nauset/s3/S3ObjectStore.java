@@ -1,6 +1,9 @@
 package org.nauset.s3;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -12,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -30,6 +35,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
@@ -38,11 +44,22 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
  * is explicit, and the only source of connections refuses any host but the endpoint. It follows no redirect and uses no proxy.
  */
 public final class S3ObjectStore implements ObjectStore {
+    /**
+     * @param baseTimeout the store may respond only when it has replicated the object
+     * @param maxSingleBytes a larger object is uploaded in parts, because AWS refuses a PUT of over 5 GiB
+     * @param partBytes held in memory. 10,000 parts must cover the largest file, of 64 GiB.
+     */
+    record UploadLimits(Duration baseTimeout, Duration timeoutPerMebibyte, long maxSingleBytes, int partBytes) {
+        static final UploadLimits DEFAULT =
+                new UploadLimits(Duration.ofSeconds(60), Duration.ofSeconds(1), 1L << 30, 16 << 20);
+
+        Duration computeTimeout(long sizeBytes) {
+            return baseTimeout.plus(timeoutPerMebibyte.multipliedBy(sizeBytes >> 20));
+        }
+    }
+
     /** For a connection, each read from it, and a whole GET of one frame. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-
-    /** An upload also gets a second per MiB. The store may respond only when it has replicated the object. */
-    private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(60);
 
     private static final int MAX_ATTEMPT_COUNT = 2;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -53,17 +70,28 @@ public final class S3ObjectStore implements ObjectStore {
     private static final int MAX_PAGE_COUNT = 1000;
 
     private final S3Config config;
+    private final UploadLimits uploadLimits;
+
+    /** One instance, because only connections of the same factory are reused. */
+    private final Supplier<SSLSocketFactory> socketFactory;
 
     /** Loading the SDK takes about a second, which the first caller pays, and not a validator's start. */
     private final Supplier<S3Client> client = Suppliers.memoize(() -> createClient(REQUEST_TIMEOUT));
 
-    private final Supplier<S3Client> uploadClient = Suppliers.memoize(() -> createClient(UPLOAD_TIMEOUT));
+    private final Supplier<S3Client> uploadClient;
 
     private final Supplier<AwsCredentials> credentials;
 
     /** Checks the credentials file. It is read again every ten seconds, so a rotation needs no restart. */
     public S3ObjectStore(S3Config config) {
+        this(config, UploadLimits.DEFAULT, HttpsURLConnection::getDefaultSSLSocketFactory);
+    }
+
+    S3ObjectStore(S3Config config, UploadLimits uploadLimits, Supplier<SSLSocketFactory> tlsFactory) {
         this.config = config;
+        this.uploadLimits = uploadLimits;
+        socketFactory = Suppliers.memoize(() -> new AbortableSocketFactory(tlsFactory.get()));
+        uploadClient = Suppliers.memoize(() -> createClient(uploadLimits.baseTimeout()));
         credentials = Suppliers.memoizeWithExpiration(this::readCredentials, Duration.ofSeconds(10));
         AwsCredentials _ = credentials.get();
     }
@@ -98,6 +126,10 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void putObject(String key, long sizeBytes, Bytes md5, Supplier<InputStream> content) throws IOException {
         try {
+            if (sizeBytes > uploadLimits.maxSingleBytes()) {
+                uploadParts(config.keyPrefix() + key, sizeBytes, content);
+                return;
+            }
             uploadClient
                     .get()
                     .putObject(
@@ -105,7 +137,7 @@ public final class S3ObjectStore implements ObjectStore {
                                     .key(config.keyPrefix() + key)
                                     .contentMD5(Base64.getEncoder().encodeToString(md5.toByteArray()))
                                     .overrideConfiguration(override ->
-                                            override.apiCallTimeout(UPLOAD_TIMEOUT.plusSeconds(sizeBytes >> 20))),
+                                            override.apiCallTimeout(uploadLimits.computeTimeout(sizeBytes))),
                             RequestBody.fromContentProvider(content::get, sizeBytes, "application/zstd"));
         } catch (RuntimeException exception) {
             throw createFailure("PUT", exception);
@@ -121,6 +153,13 @@ public final class S3ObjectStore implements ObjectStore {
             for (ListObjectsV2Response page : client.get()
                     .listObjectsV2Paginator(request ->
                             request.bucket(config.bucket()).prefix(fullPrefix).delimiter("/"))) {
+                // The SDK decodes an empty body as a page without fields, and ends the listing at any page without a
+                // token.
+                if (page.isTruncated() == null
+                        || (page.isTruncated() && Strings.isNullOrEmpty(page.nextContinuationToken()))) {
+                    throw new IOException("LIST at archive_url=" + this + " failed: a page of prefix=" + fullPrefix
+                            + " has neither IsTruncated=false nor a continuation token");
+                }
                 page.contents().forEach(object -> keys.add(object.key()));
                 page.commonPrefixes().forEach(common -> keys.add(common.prefix()));
                 if (keys.size() > MAX_LISTED_COUNT || ++pageCount > MAX_PAGE_COUNT) {
@@ -140,6 +179,53 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public String toString() {
         return config.formatUrl();
+    }
+
+    /** The object appears only when its last part is stored. */
+    @SuppressWarnings("deprecation")
+    private void uploadParts(String fullKey, long sizeBytes, Supplier<InputStream> content) throws IOException {
+        S3Client s3 = uploadClient.get();
+        String uploadId = s3.createMultipartUpload(
+                        request -> request.bucket(config.bucket()).key(fullKey).contentType("application/zstd"))
+                .uploadId();
+        try (InputStream input = content.get()) {
+            List<CompletedPart> parts = new ArrayList<>();
+            for (long offset = 0; offset < sizeBytes; offset += uploadLimits.partBytes()) {
+                byte[] part = new byte[(int) Math.min(uploadLimits.partBytes(), sizeBytes - offset)];
+                ByteStreams.readFully(input, part);
+                int partNumber = parts.size() + 1;
+                String tag = s3.uploadPart(
+                                request -> request.bucket(config.bucket())
+                                        .key(fullKey)
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .contentMD5(Base64.getEncoder()
+                                                .encodeToString(Hashing.md5()
+                                                        .hashBytes(part)
+                                                        .asBytes()))
+                                        .overrideConfiguration(override ->
+                                                override.apiCallTimeout(uploadLimits.computeTimeout(part.length))),
+                                RequestBody.fromBytes(part))
+                        .eTag();
+                parts.add(
+                        CompletedPart.builder().partNumber(partNumber).eTag(tag).build());
+            }
+            s3.completeMultipartUpload(request -> request.bucket(config.bucket())
+                    .key(fullKey)
+                    .uploadId(uploadId)
+                    .multipartUpload(upload -> upload.parts(parts))
+                    .overrideConfiguration(
+                            override -> override.apiCallTimeout(uploadLimits.computeTimeout(sizeBytes))));
+        } catch (IOException | RuntimeException exception) {
+            try {
+                client.get()
+                        .abortMultipartUpload(request ->
+                                request.bucket(config.bucket()).key(fullKey).uploadId(uploadId));
+            } catch (RuntimeException abortFailure) {
+                exception.addSuppressed(abortFailure);
+            }
+            throw exception;
+        }
     }
 
     private S3Client createClient(Duration timeout) {
@@ -175,6 +261,9 @@ public final class S3ObjectStore implements ObjectStore {
                 throw new IOException("host=" + uri.getHost() + " is not that of archive_url");
             }
             HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            if (connection instanceof HttpsURLConnection secureConnection) {
+                secureConnection.setSSLSocketFactory(socketFactory.get());
+            }
             connection.setInstanceFollowRedirects(false);
             connection.setConnectTimeout((int) REQUEST_TIMEOUT.toMillis());
             connection.setReadTimeout((int) readTimeout.toMillis());

@@ -2,11 +2,14 @@ package org.nauset.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,10 +17,18 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,11 +142,86 @@ class S3ObjectStoreTest {
                 exchange,
                 200,
                 exchange.getRequestURI().getQuery().contains("continuation-token=next")
-                        ? "<ListBucketResult><CommonPrefixes><Prefix>prefix/a/sub/</Prefix></CommonPrefixes></ListBucketResult>"
+                        ? "<ListBucketResult><IsTruncated>false</IsTruncated><CommonPrefixes><Prefix>prefix/a/sub/</Prefix></CommonPrefixes></ListBucketResult>"
                         : "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
                                 + "<Contents><Key>prefix/a/file</Key></Contents></ListBucketResult>"));
 
         assertThat(store.listNames("a/")).containsExactly("file", "sub");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"", "<ListBucketResult/>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
+            })
+    void listingEndsOnlyAtAPageThatSaysSo(String lastPage) throws IOException {
+        S3ObjectStore store = createStore(exchange -> sendResponse(
+                exchange,
+                200,
+                exchange.getRequestURI().getQuery().contains("continuation-token=next")
+                        ? lastPage
+                        : "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>"
+                                + "<Contents><Key>prefix/a/file</Key></Contents></ListBucketResult>"));
+
+        assertThatThrownBy(() -> store.listNames("a/")).hasMessageContaining("neither IsTruncated=false");
+    }
+
+    /** The server never reads the body, which exceeds both socket buffers. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void uploadOverTlsEndsAtItsTimeout() throws Exception {
+        SSLContext tlsContext = createTlsContext();
+        HttpsServer server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
+        server.createContext("/", exchange -> {
+            if (!exchange.getRequestMethod().equals("PUT")) {
+                sendResponse(exchange, 206, "abc");
+            }
+        });
+        server.start();
+        servers.add(server);
+        S3ObjectStore store = new S3ObjectStore(
+                readConfig("https://127.0.0.1:" + server.getAddress().getPort() + "/bucket"),
+                new S3ObjectStore.UploadLimits(Duration.ofSeconds(3), Duration.ZERO, Long.MAX_VALUE, 1),
+                tlsContext::getSocketFactory);
+        byte[] content = new byte[48 << 20];
+
+        assertThatThrownBy(() ->
+                        store.putObject("key", content.length, Bytes.EMPTY, () -> new ByteArrayInputStream(content)))
+                .hasMessageContaining("timeout");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadsALargeObjectInParts(boolean isRefused) throws IOException {
+        List<String> requests = new CopyOnWriteArrayList<>();
+        String url = startServer(exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            requests.add(exchange.getRequestMethod() + " " + body.replaceAll("<[^>]*>", ""));
+            exchange.getResponseHeaders().add("ETag", "tag-" + body.length());
+            if (isRefused && query.contains("partNumber=2")) {
+                sendResponse(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+            } else {
+                sendResponse(
+                        exchange,
+                        200,
+                        query.startsWith("uploads") ? "<Result><UploadId>7</UploadId></Result>" : "<Result/>");
+            }
+        });
+        S3ObjectStore store = new S3ObjectStore(
+                readConfig(url + "/bucket"),
+                new S3ObjectStore.UploadLimits(Duration.ofSeconds(60), Duration.ZERO, 6, 4),
+                HttpsURLConnection::getDefaultSSLSocketFactory);
+        ThrowingCallable upload =
+                () -> store.putObject("key", 7, Bytes.EMPTY, () -> new ByteArrayInputStream("abcdefg".getBytes(UTF_8)));
+
+        if (isRefused) {
+            assertThatThrownBy(upload).hasMessageContaining("status=403");
+        } else {
+            assertThatCode(upload).doesNotThrowAnyException();
+        }
+        assertThat(requests)
+                .containsExactly("POST ", "PUT abcd", "PUT efg", isRefused ? "DELETE " : "POST tag-41tag-32");
     }
 
     @ParameterizedTest
@@ -164,6 +250,38 @@ class S3ObjectStoreTest {
         Files.setPosixFilePermissions(config.credentialsFile(), PosixFilePermissions.fromString("rw-r--r--"));
 
         assertThatThrownBy(() -> new S3ObjectStore(config)).hasMessageContaining("chmod 600");
+    }
+
+    /** Has and trusts one certificate for 127.0.0.1. */
+    private SSLContext createTlsContext() throws Exception {
+        Path file = directory.resolve("server.p12");
+        String password = "test-password";
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=store",
+                        "-ext",
+                        "san=ip:127.0.0.1",
+                        "-keystore",
+                        file.toString(),
+                        "-storepass",
+                        password)
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
+        assertThat(keytool.waitFor()).as(output).isZero();
+        KeyStore keyStore = KeyStore.getInstance(file.toFile(), password.toCharArray());
+        KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("PKIX");
+        keyManagers.init(keyStore, password.toCharArray());
+        TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+        trustManagers.init(keyStore);
+        SSLContext tlsContext = SSLContext.getInstance("TLS");
+        tlsContext.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+        return tlsContext;
     }
 
     private S3ObjectStore createStore(HttpHandler handler) throws IOException {

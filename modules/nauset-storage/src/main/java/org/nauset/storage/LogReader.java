@@ -24,6 +24,7 @@ import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.file.TreeListing;
 import org.nauset.storage.history.Archive;
 import org.nauset.storage.index.EntryKey;
 import org.nauset.storage.log.BlockRecords;
@@ -70,7 +71,7 @@ public final class LogReader {
 
     /**
      * Uses only the genesis, the number of heights per block file and the object store from settings. The store supplies the released
-     * files of an archive among disks. If there is no archive, the store takes its place.
+     * files of an archive among disks, and is a further archive.
      */
     public static LogReader open(StoreSettings settings, List<Disk> disks) {
         LogReader reader = new LogReader(settings);
@@ -85,7 +86,7 @@ public final class LogReader {
                 throw createException(disk, exception);
             }
         }
-        if (storage != null && reader.archiveDisks.isEmpty()) {
+        if (storage != null) {
             Disk bucket = new BucketDisk(storage.store(), settings.genesis(), storage.readAheadExecutor());
             try {
                 reader.addDirectory(bucket, List.of());
@@ -94,6 +95,16 @@ public final class LogReader {
             }
         }
         return reader;
+    }
+
+    /** Expects the files that archiveDisk has released, without reading it otherwise. A bucket alone cannot show where it should end. */
+    public synchronized void expectReleasedFiles(Disk archiveDisk) {
+        try {
+            long lastNumber = new TreeListing(archiveDisk, FileKind.RELEASE_RECORD).findLastNumber();
+            lastFileHeight = Math.max(lastFileHeight, (lastNumber + 1) * settings.fileBlockCount() - 1);
+        } catch (IOException exception) {
+            throw createException(archiveDisk, exception);
+        }
     }
 
     public Map<String, Bytes> getSafetyRecords() {
@@ -129,13 +140,12 @@ public final class LogReader {
     /** Reads the table of every file at the first call. The archives come last, because blocks move there. */
     public synchronized LongRanges readStoredHeights() {
         if (storedHeights == null) {
-            LongRanges logHeights = readHeights(logDirectories);
+            LongRanges logHeights = readHeights(logDirectories, LongRanges.EMPTY);
             List<OfflineDirectory> listedArchives = listArchives();
-            storedHeights = logHeights.unite(readHeights(listedArchives));
+            storedHeights = readHeights(listedArchives, logHeights);
             lastFileHeight = listedArchives.stream()
                     .mapToLong(OfflineDirectory::getLastFileHeight)
-                    .max()
-                    .orElse(0);
+                    .reduce(lastFileHeight, Math::max);
         }
         return storedHeights;
     }
@@ -179,7 +189,10 @@ public final class LogReader {
             logDirectories.add(OfflineDirectory.openSegments(
                     root.files(), log.getSegments(), listPayloadSources(settings.genesis(), allDisks)));
         } else if (!isArchive) {
-            throw new IOException("no log found; expected a data or archive directory");
+            throw new IOException(
+                    disk instanceof BucketDisk
+                            ? "the bucket lists no block file of this cluster"
+                            : "no log found; expected a data or archive directory");
         }
     }
 
@@ -225,11 +238,12 @@ public final class LogReader {
                 : RetainedRange.EVERYTHING;
     }
 
-    private static LongRanges readHeights(List<OfflineDirectory> directories) {
-        LongRanges heights = LongRanges.EMPTY;
+    /** Skips a block file whose heights are all known, which spares a request for each object that a directory has too. */
+    private static LongRanges readHeights(List<OfflineDirectory> directories, LongRanges knownHeights) {
+        LongRanges heights = knownHeights;
         for (OfflineDirectory directory : directories) {
             try {
-                heights = heights.unite(directory.getHeights());
+                heights = heights.unite(directory.omitFilesWithin(heights).getHeights());
             } catch (IOException exception) {
                 throw createException(directory.getDisk(), exception);
             }

@@ -130,7 +130,7 @@ final class StoredBlocks implements BlockArchive {
 
     @Override
     public LongRanges getStoredHeights() {
-        return history.getTiers().getHeights();
+        return history.getVerifiedHeights();
     }
 
     @Override

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.nauset.protocol.encoding.Bytes;
@@ -22,12 +24,23 @@ final class MemoryObjectStore implements ObjectStore {
         FLIPS_UPLOADS,
         TRUNCATES_UPLOADS,
         FLIPS_READS,
+        /** Lists its objects, and fails every read of one. */
+        FAILS_READS,
         /** Reports that every object is missing. */
         EMPTY
     }
 
     final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
     volatile Fault fault = Fault.NONE;
+
+    /** Every read of these fails, until the object is replaced. */
+    final Set<String> unreadableKeys = new HashSet<>();
+
+    boolean isWriteOnce;
+
+    /** An upload to a key with this suffix fails. */
+    String refusedSuffix;
+
     int readCount;
     int putCount;
 
@@ -46,6 +59,9 @@ final class MemoryObjectStore implements ObjectStore {
         if (object == null || fault == Fault.EMPTY) {
             throw new ObjectDamageException(key, "is missing");
         }
+        if (fault == Fault.FAILS_READS || unreadableKeys.contains(key)) {
+            throw new IOException("premature end of the response");
+        }
         int start = (int) Math.min(offset, object.length);
         byte[] content = Bytes.wrap(object)
                 .slice(start, Math.min(length, object.length - start))
@@ -59,7 +75,11 @@ final class MemoryObjectStore implements ObjectStore {
     @Override
     public void putObject(String key, long sizeBytes, Bytes md5, Supplier<InputStream> content) throws IOException {
         checkPresence();
+        if ((isWriteOnce && objects.containsKey(key)) || (refusedSuffix != null && key.endsWith(refusedSuffix))) {
+            throw new IOException(objects.containsKey(key) ? "status=403" : "status=503");
+        }
         putCount++;
+        unreadableKeys.remove(key);
         byte[] object;
         try (InputStream input = content.get()) {
             object = input.readAllBytes();

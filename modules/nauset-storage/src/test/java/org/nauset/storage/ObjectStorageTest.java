@@ -17,19 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
-import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.storage.MemoryObjectStore.Fault;
-import org.nauset.storage.history.HistoryStatus;
-import org.nauset.storage.object.ObjectStorage;
+import org.nauset.storage.history.ArchiveImport;
 
-class ObjectStorageTest extends StoreTestBase {
-    private final MemoryObjectStore objectStore = new MemoryObjectStore();
-
-    /** While it is set, the transfer executor hangs and only queues its tasks. */
-    private List<Runnable> heldTransfers;
-
-    private long forgedHeight;
-
+class ObjectStorageTest extends ObjectStorageTestBase {
     @Test
     void servesReleasedBlocksFromTheStore() throws IOException {
         openStore(initializeObjects(1));
@@ -271,8 +262,9 @@ class ObjectStorageTest extends StoreTestBase {
         fixture.assertStored(1, 299);
     }
 
+    /** A new bucket cannot be told from one that hides its objects. */
     @Test
-    void newBucketConfirmsALossOnceItListsAnUpload() {
+    void onlyTheSettingConfirmsALossBeforeANewBucket() {
         openStore(initializeArchive(1));
         fixture.runRounds(1, 300);
         archiveDisk = createDisk("new-archive");
@@ -280,6 +272,12 @@ class ObjectStorageTest extends StoreTestBase {
         fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 300));
         fixture.runRounds(301, 325);
         fixture.advanceTime(30_000);
+        assertNothingIsPruned();
+        assertThat(getObjectStatus().problem()).contains("archive_first_height=301");
+
+        openStore(initializeObjects(1).withArchiveFirstHeight(301));
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 300));
+        fixture.advanceTime(1000);
 
         assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(301);
         assertThat(getObjectStatus().problem()).isNull();
@@ -372,6 +370,38 @@ class ObjectStorageTest extends StoreTestBase {
     }
 
     @Test
+    void offlineReaderReadsTheStoreBesideAnOlderArchive() throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        TestDisk copyDisk = createDisk("copy");
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, copyDisk);
+        LogStore.initializeArchive(copySettings);
+        assertReadableOffline(openReader(copyDisk), 299);
+
+        ArchiveImport archiveImport = new ArchiveImport(copySettings, openReader(), _ -> true);
+        archiveImport.importFile(0);
+        archiveImport.importFile(1);
+        assertReadableOffline(openReader(copyDisk), 299);
+
+        objectStore.fault = Fault.EMPTY;
+        assertThatThrownBy(() -> openReader(copyDisk)).hasMessageContaining("lists no block file");
+    }
+
+    @Test
+    void offlineReaderExpectsTheReleasedObjects() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        objectStore.objects.tailMap(objectStore.findKey(10, ".blocks")).clear();
+
+        LogReader reader = openReader();
+        reader.expectReleasedFiles(archiveDisk);
+
+        assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, 99));
+        assertThat(reader.readLastExpectedHeight())
+                .isEqualTo(10 * getObjectStatus().releasedFileCount() - 1);
+    }
+
+    @Test
     void offlineReaderReadsTheStoreWithAndWithoutTheDirectories() {
         openStore(initializeObjects(1));
         fixture.runRounds(1, 305);
@@ -380,50 +410,5 @@ class ObjectStorageTest extends StoreTestBase {
         assertReadableOffline(openReader(archiveDisk), 299);
         assertReadableOffline(openReader(dataDisk), 305);
         assertReadableOffline(openReader(dataDisk, archiveDisk), 305);
-    }
-
-    private void assertReadableOffline(LogReader reader, long lastHeight) {
-        assertThat(reader.getFirstExpectedHeight()).isEqualTo(1);
-        assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, lastHeight));
-        for (long height = 1; height <= lastHeight; height++) {
-            CertifiedBlock block = fixture.ledger.getBlock(height);
-            assertThat(reader.readBlock(height).checkpoint()).isEqualTo(block.checkpoint());
-            if (!block.entries().isEmpty()) {
-                assertThat(reader.findBlock(block.getHeader().firstPosition()).getHeight())
-                        .isEqualTo(height);
-            }
-        }
-    }
-
-    private void assertNothingIsPruned() {
-        assertThat(fixture.getArchive().getFirstRetainedPosition()).isZero();
-        assertThat(fixture.getArchive().getFirstRetainedHeight()).isEqualTo(1);
-        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.EMPTY);
-    }
-
-    private LogReader openReader(TestDisk... disks) {
-        return LogReader.open(TestStore.SETTINGS.withObjectStorage(createStorage()), List.of(disks));
-    }
-
-    private StoreSettings initializeObjects(long retentionBytes) {
-        return initializeArchive(retentionBytes).withObjectStorage(createStorage());
-    }
-
-    private ObjectStorage createStorage() {
-        return new ObjectStorage(
-                objectStore,
-                checkpoint -> checkpoint.header().height() != forgedHeight,
-                task -> {
-                    if (heldTransfers != null) {
-                        heldTransfers.add(task);
-                    } else {
-                        task.run();
-                    }
-                },
-                Runnable::run);
-    }
-
-    private HistoryStatus.ObjectStatus getObjectStatus() {
-        return fixture.getStore().getHistoryStatus().objects();
     }
 }

@@ -37,7 +37,10 @@ public interface BlockArchive {
     @Nullable
     InboxSlice readInboxSlice(int memberIndex, long ordinal);
 
-    /** The heights that can be read now. After a wipe, the archive's may exceed the certified height. Does not block. */
+    /**
+     * The heights that can be read now, without those of an object that is unlisted or damaged, or in a failing store. After a wipe, the
+     * archive's may exceed the certified height. Does not block.
+     */
     LongRanges getStoredHeights();
 
     /** The stored heights in the data directory alone. Does not block. */
@@ -55,7 +58,7 @@ public interface BlockArchive {
     /** Whether a miss may be due to a read error, or to an archive that is hung or unavailable. Does not block. */
     boolean hasUnreadableBlocks();
 
-    /** Whether no peer supplies some blocks, and no listing has shown yet whether the object store has them. Does not block. */
+    /** Whether no peer supplies some blocks, and the object store does not list them, but may hide them. Does not block. */
     boolean awaitsObjectListing();
 
     /** 1 unless the oldest blocks are neither stored nor expected from backfill. Does not block. */

@@ -48,7 +48,7 @@ public record FileListing(
         return new FileListing(numbers, LongRanges.EMPTY, List.of());
     }
 
-    static String formatSubdirectory(long subdirectory) {
+    public static String formatSubdirectory(long subdirectory) {
         return Strings.padStart(Long.toString(subdirectory), 8, '0');
     }
 
@@ -62,7 +62,7 @@ public record FileListing(
         return new FileListing(numbers, subdirectories, temporaryNames);
     }
 
-    private static FileListing parseNames(List<String> names) {
+    public static FileListing parseNames(List<String> names) {
         Map<String, LongStream.Builder> numbersBySuffix = new HashMap<>();
         for (FileKind kind : FileKind.values()) {
             numbersBySuffix.put(kind.getSuffix(), LongStream.builder());

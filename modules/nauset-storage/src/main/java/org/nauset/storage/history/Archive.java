@@ -18,7 +18,6 @@ import org.nauset.storage.file.StoreTasks;
 import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.HistoryProgress;
-import org.nauset.storage.object.CircuitBreaker;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.object.ObjectStore;
 import org.nauset.storage.object.ReleasedFileDisk;
@@ -49,6 +48,7 @@ public final class Archive {
     private final IntegrityTracker integrity;
     private final Scrubber scrubber;
 
+    private final ObjectInventory inventory;
     private final @Nullable ObjectArchiver archiver;
     private final TimedReads timedReads;
     private final MaintenanceLoop loop;
@@ -67,13 +67,17 @@ public final class Archive {
         disk = createMountedDisk(context.settings);
         StoreFiles localFiles = StoreFiles.createForBlockFiles(disk, context.settings);
         ObjectStorage storage = context.settings.objectStorage();
-        CircuitBreaker store = storage == null ? null : new CircuitBreaker(storage.store());
-        files = localFiles.withDisk(addReleasedFiles(disk, context.settings, store));
-        archiver = storage == null || store == null
+        inventory = new ObjectInventory(localFiles, context.settings.fileBlockCount());
+        integrity = new IntegrityTracker(disk);
+        archiver = storage == null
                 ? null
-                : new ObjectArchiver(context, storage, store, localFiles, this::findArchiverSource);
+                : new ObjectArchiver(context, storage, localFiles, inventory, integrity, this::findArchiverSource);
+        if (archiver != null) {
+            archiver.getScrubber().resumePass(progress.archiveScrubHeight());
+        }
+        files = localFiles.withDisk(
+                addReleasedFiles(disk, context.settings, archiver == null ? null : archiver.getReaderStore()));
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
-        integrity = new IntegrityTracker(files.getDisk());
         scrubber = new Scrubber(context, integrity, progress.archiveScrubHeight());
 
         timedReads = new TimedReads(tasks.getArchiveReadExecutor());
@@ -89,6 +93,16 @@ public final class Archive {
                 : current.timedTiers();
     }
 
+    /** The readable heights, without the released ones whose object is not known to be readable now. */
+    LongRanges getVerifiedHeights() {
+        return getTiers()
+                .getHeights()
+                .subtract(
+                        archiver != null && archiver.isStoreVerified()
+                                ? inventory.getUnverifiedHeights()
+                                : inventory.getReleasedHeights());
+    }
+
     /** The heights that only a peer can add. Empty while the archive is unmounted, because its content is then unknown. */
     LongRanges getLackingHeights() {
         Mount current = mount;
@@ -96,7 +110,7 @@ public final class Archive {
                 ? LongRanges.EMPTY
                 : requiredHeights
                         .subtract(current.supply().getHeights())
-                        .subtract(current.timedTiers().getHeights());
+                        .subtract(current.files().getIntactHeights());
     }
 
     LongRanges selectRequests(LongRanges missingHeights) {
@@ -124,11 +138,9 @@ public final class Archive {
                 && current.releaseCheck().requestRelease(height);
     }
 
-    /** The heights that the object store may supply. */
+    /** The heights that an object store may supply. No listing proves an absence, because a store may hide objects. */
     LongRanges getObjectHeights() {
-        return archiver == null
-                ? LongRanges.EMPTY
-                : archiver.getPossibleHeights().intersect(requiredHeights);
+        return archiver != null || inventory.hasReleaseRecords() ? requiredHeights : LongRanges.EMPTY;
     }
 
     boolean awaitsObjectListing() {
@@ -150,8 +162,11 @@ public final class Archive {
         return isExpected;
     }
 
+    /** With an object store, its pass is the longer one. */
     long getScrubbedHeight() {
-        return scrubber.getScrubbedHeight();
+        return archiver == null
+                ? scrubber.getScrubbedHeight()
+                : archiver.getScrubber().getScrubbedHeight();
     }
 
     HistoryStatus.ArchiveStatus getStatus() {
@@ -164,7 +179,13 @@ public final class Archive {
         }
         LongRanges unarchivedHeights = current == null ? data.getTiers().getHeights() : findUnarchivedHeights(current);
         return new HistoryStatus.ArchiveStatus(
-                problem, unarchivedHeights.countValues(), freeBytes, integrity.getStatus());
+                problem,
+                unarchivedHeights.countValues(),
+                freeBytes,
+                integrity.getStatus(
+                        archiver == null
+                                ? Long.MAX_VALUE
+                                : archiver.getScrubber().getPassCount()));
     }
 
     /** Releases the lock, now or at the end of a running step. */
@@ -210,7 +231,8 @@ public final class Archive {
                         .getTier()
                         .getReadErrors()
                         .getUnreadableHeights()
-                        .intersect(archiver.getReleasedHeights()))
+                        .intersect(inventory.getReleasedHeights())
+                        .subtract(inventory.getLostHeights()))
                 : requiredHeights;
     }
 
@@ -224,7 +246,7 @@ public final class Archive {
         return current.supply()
                 .getDataHeights()
                 .intersect(requiredHeights)
-                .subtract(current.timedTiers().getHeights());
+                .subtract(current.files().getIntactHeights());
     }
 
     private boolean runStep() throws IOException {
@@ -241,7 +263,7 @@ public final class Archive {
 
     private boolean maintainMount(Mount current) throws IOException {
         BlockTiers tiers = new BlockTiers(List.of(current.files().getTier()));
-        scrubber.runStep(tiers, archiver == null ? LongRanges.EMPTY : archiver.getReleasedHeights());
+        scrubber.runStep(tiers, archiver == null ? LongRanges.EMPTY : inventory.getReleasedHeights());
         boolean hasChecks =
                 current.releaseCheck().runStep(current.supply().getDataHeights().intersect(requiredHeights));
         tiers.updateIntegrity(integrity, requiredHeights);
@@ -289,9 +311,8 @@ public final class Archive {
         try {
             BlockIndex index = new BlockIndex(files, this::checkMarker, integrity::recordLoss);
             BlockFiles blockFiles = new BlockFiles(context, index, integrity, BlockFiles.BlockOrder.CANONICAL, 0);
-            if (archiver != null) {
-                blockFiles.setPublicationListener(archiver::markLocal);
-            }
+            inventory.loadDirectory(archiver != null);
+            blockFiles.setInventory(inventory);
             ArchiveSupply supply = new ArchiveSupply(context, data, root);
             return new Mount(
                     lock,

@@ -5,7 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
@@ -41,7 +41,7 @@ final class BlockFiles implements Closeable {
     private final NavigableMap<Long, StagedFile> stagedFiles = new TreeMap<>();
     private volatile LongRanges stagedHeights = LongRanges.EMPTY;
 
-    private LongConsumer publicationListener = _ -> {};
+    private @Nullable ObjectInventory inventory;
 
     /** Loads the indexed files from the one of firstHeight on. */
     BlockFiles(HistoryContext context, BlockIndex index, IntegrityTracker integrity, BlockOrder order, long firstHeight)
@@ -60,9 +60,19 @@ final class BlockFiles implements Closeable {
                 numbers.getLast());
     }
 
-    /** listener receives the number of each file that {@link #publishFile} has written. */
-    void setPublicationListener(LongConsumer listener) {
-        publicationListener = listener;
+    /** For an archive, whose files may have moved to an object store. Call it before any other thread uses this object. */
+    void setInventory(ObjectInventory inventory) {
+        this.inventory = inventory;
+    }
+
+    /** The readable blocks, without those whose object must be rebuilt. Thread-safe. */
+    LongRanges getIntactHeights() {
+        return inventory == null ? tier.getHeights() : tier.getHeights().subtract(inventory.getLostHeights());
+    }
+
+    /** The blocks that the index lists in this file. Thread-safe. */
+    LongRanges getIndexedHeights(long number) {
+        return index.getCoverage().heights().intersect(getFileHeights(LongRanges.of(number)));
     }
 
     BlockIndex getIndex() {
@@ -112,22 +122,18 @@ final class BlockFiles implements Closeable {
                 // The index of a damaged or replaced file may omit blocks that the merge must keep.
                 refreshIndex(number);
             }
-            LongRanges heights =
-                    index.getCoverage().heights().intersect(fileHeights).unite(staged.getHeights());
+            LongRanges heights = getIndexedHeights(number).unite(staged.getHeights());
             if (heights.isEmpty()) {
                 return;
             }
             if (heights.equals(staged.getHeights()) && (staged.isAscending() || order == BlockOrder.ARRIVAL)) {
                 staged.publishTo(index);
             } else {
-                try (StagedFile merged = new StagedFile(files, FileKind.BLOCKS, number)) {
-                    for (long height : heights) {
-                        merged.addBlock(readForMerge(staged, height));
-                    }
-                    merged.publishTo(index);
-                }
+                publishMergedFile(number, staged, heights);
             }
-            publicationListener.accept(number);
+            if (inventory != null) {
+                inventory.refreshFile(number);
+            }
             tier.getReadErrors().clearHeights(fileHeights);
             files.evictDataFile(number);
         } finally {
@@ -188,10 +194,27 @@ final class BlockFiles implements Closeable {
         return staged;
     }
 
-    /** An unreadable block may be intact, so the file is not replaced without it. The next attempt fetches it too. */
-    private BlockContent readForMerge(StagedFile staged, long height) throws IOException {
-        BlockContent block = staged.readBlock(height);
-        block = block != null ? block : tier.readBlock(height, BlockRecords::readVerifiedContent);
+    /** A damaged object stays in the store, so its unreadable blocks need not keep the others from being saved. */
+    private void publishMergedFile(long number, StagedFile staged, LongRanges heights) throws IOException {
+        boolean isLost =
+                inventory != null && inventory.getDamagedNumbers().contains(number) && inventory.refreshFile(number);
+        try (StagedFile merged = new StagedFile(files, FileKind.BLOCKS, number)) {
+            for (long height : heights) {
+                BlockContent block = staged.readBlock(height);
+                if (block == null) {
+                    block = isLost ? tier.readBlock(height, BlockRecords::readVerifiedContent) : readForMerge(height);
+                }
+                if (block != null) {
+                    merged.addBlock(block);
+                }
+            }
+            merged.publishTo(index);
+        }
+    }
+
+    /** An unreadable block may be intact, so the file is not replaced without it. The next attempt fetches it too. Thread-safe. */
+    BlockContent readForMerge(long height) throws IOException {
+        BlockContent block = tier.readBlock(height, BlockRecords::readVerifiedContent);
         if (block == null) {
             throw new IOException("cannot read height=" + height + " to complete its file");
         }

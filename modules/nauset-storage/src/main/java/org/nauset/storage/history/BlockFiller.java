@@ -107,7 +107,7 @@ final class BlockFiller {
                 .get()
                 .subtract(deferredHeights)
                 .subtract(target.getStagedHeights())
-                .subtract(target.getTier().getHeights());
+                .subtract(target.getIntactHeights());
     }
 
     private boolean stageFetchedBlock() throws IOException {
@@ -205,8 +205,8 @@ final class BlockFiller {
         if (context.nowMillis >= discoveryMillis && discoveredNumbers.isEmpty()) {
             discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
             LongRanges gaps = LongRanges.of(1, context.tipHeight)
-                    .intersect(getLackingHeights()
-                            .unite(optionalHeights.subtract(target.getTier().getHeights())))
+                    .intersect(getLackingHeights().unite(optionalHeights))
+                    .subtract(target.getTier().getHeights())
                     .subtract(supply.getHeights());
             if (!gaps.isEmpty()) {
                 discoveredNumbers = new TreeListing(target.getIndex().getFiles().getDisk(), FileKind.BLOCKS)

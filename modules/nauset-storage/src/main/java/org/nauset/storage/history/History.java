@@ -126,6 +126,11 @@ public final class History {
         return data.getTiers().appendTiers(getArchiveTiers());
     }
 
+    /** The heights that this validator may claim to hold. */
+    public LongRanges getVerifiedHeights() {
+        return archive == null ? getDataHeights() : getDataHeights().unite(archive.getVerifiedHeights());
+    }
+
     public boolean hasUnreadableBlocks() {
         BlockTiers tiers = getTiers();
         return (archive != null && getArchiveTiers().listTiers().isEmpty())

@@ -12,7 +12,7 @@ public record HistoryStatus(
         @Nullable ObjectStatus objects) {
     /**
      * @param problem why a transfer or a check of the object store fails, or null
-     * @param lagFileCount the archive's complete files that are not known to be uploaded
+     * @param lagFileCount the archive's local files that are not known to have an intact object
      * @param releasedFileCount the files that exist only as objects
      */
     public record ObjectStatus(

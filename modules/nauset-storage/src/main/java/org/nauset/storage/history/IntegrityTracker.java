@@ -70,10 +70,15 @@ public final class IntegrityTracker {
                 damagedHeights.unite(unreadableHeights.intersect(lacking)).countValues();
     }
 
-    synchronized IntegrityStatus getStatus() {
+    IntegrityStatus getStatus() {
+        return getStatus(Long.MAX_VALUE);
+    }
+
+    /** @param objectPassCount a pass counts only when the directory's objects have been checked as often */
+    synchronized IntegrityStatus getStatus(long objectPassCount) {
         return new IntegrityStatus(
                 scrubbedBytes,
-                scrubPassCount,
+                Math.min(scrubPassCount, objectPassCount),
                 readErrorCount,
                 damagedBlockCount,
                 repairedBlockCount,

@@ -6,7 +6,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.StoreTasks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,23 +23,32 @@ final class MaintenanceLoop {
     private static final long STALL_TIMEOUT_MILLIS = 30_000;
 
     private final HistoryContext context;
-    private final Disk disk;
+
+    /** Names the directory or store in the log. */
+    private final Object location;
+
     private final Executor executor;
     private final StoreTasks.DiskQuery<Boolean> step;
     private final AtomicBoolean isScheduled = new AtomicBoolean();
     private volatile long scheduledMillis;
     private volatile long retryMillis = Long.MIN_VALUE;
     private volatile @Nullable String failure;
+    private volatile boolean hasLoggedStall;
 
     /** @param step returns true if work remains */
-    MaintenanceLoop(HistoryContext context, Disk disk, Executor executor, StoreTasks.DiskQuery<Boolean> step) {
+    MaintenanceLoop(HistoryContext context, Object location, Executor executor, StoreTasks.DiskQuery<Boolean> step) {
         this.context = context;
-        this.disk = disk;
+        this.location = location;
         this.executor = executor;
         this.step = step;
     }
 
     void scheduleStep() {
+        boolean isStalled = isStalled();
+        if (isStalled && !hasLoggedStall) {
+            LOGGER.warn("The maintenance of directory={} is stalled: {}", location, findProblem());
+        }
+        hasLoggedStall = isStalled;
         if (context.nowMillis >= retryMillis && !isScheduled.get()) {
             scheduledMillis = context.nowMillis;
             if (!isScheduled.getAndSet(true)) {
@@ -64,7 +72,7 @@ final class MaintenanceLoop {
         try {
             hasWork = step.run();
             if (failure != null && (!hasWork || context.nowMillis - retryMillis > STALL_TIMEOUT_MILLIS)) {
-                LOGGER.info("The maintenance of directory={} has resumed", disk);
+                LOGGER.info("The maintenance of directory={} has resumed", location);
                 failure = null;
             }
         } catch (IOException | MalformedException exception) {
@@ -73,7 +81,7 @@ final class MaintenanceLoop {
                     ? exception.toString()
                     : String.valueOf(exception.getMessage());
             if (!message.equals(failure)) {
-                LOGGER.warn("The maintenance of directory={} has failed, and will be retried: {}", disk, message);
+                LOGGER.warn("The maintenance of directory={} has failed, and will be retried: {}", location, message);
             }
             failure = message;
             retryMillis = context.nowMillis + RETRY_DELAY_MILLIS;

@@ -2,27 +2,30 @@ package org.nauset.storage.history;
 
 import java.io.IOException;
 import java.util.Objects;
-import java.util.Random;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
-import org.nauset.storage.file.TreeListing;
 import org.nauset.storage.log.BlockRecords;
-import org.nauset.storage.object.BucketDisk;
 import org.nauset.storage.object.CircuitBreaker;
+import org.nauset.storage.object.MeteredStore;
+import org.nauset.storage.object.ObjectConflictException;
 import org.nauset.storage.object.ObjectDamageException;
+import org.nauset.storage.object.ObjectNames;
+import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectStorage;
+import org.nauset.storage.object.ObjectStore;
+import org.nauset.storage.object.PartialObject;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the transfers between the archive and its object store, on an executor of its own. A complete file is uploaded at once. It is
- * released when the data directory has none of its blocks, so retention never waits for the store. A file that only the store has is restored.
+ * Chooses the transfers between the archive and its object store, on an executor of its own. A file is uploaded once it has all the
+ * blocks that it can get. A complete one is released when the data directory has none of its blocks, so retention never waits for the
+ * store. Blocks that only the store has are restored.
  */
 final class ObjectArchiver {
     /**
@@ -30,44 +33,32 @@ final class ObjectArchiver {
      *
      * @param dataHeights the blocks that the data directory holds
      */
-    record Source(BlockFiles files, LongRanges dataHeights) {}
+    record Source(BlockFiles files, LongRanges dataHeights) {
+        LongRanges getArchiveHeights() {
+            return files.getIndex().getCoverage().heights();
+        }
+    }
 
     private interface Transfer {
-        void transferFile(long number) throws IOException;
+        void transferFile(long number, BlockFiles files) throws IOException;
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ObjectArchiver.class);
-
-    private static final long PROBE_INTERVAL_MILLIS = 10_000;
-
-    /** Finds what operators and other writers have changed. */
-    private static final long LISTING_INTERVAL_MILLIS = 600_000;
 
     /** A file whose transfer has failed waits this long, so that the others advance. */
     private static final long DEFERRAL_MILLIS = 10_000;
 
     private final HistoryContext context;
-    private final CircuitBreaker store;
+    private final MeteredStore store;
+    private final CircuitBreaker breaker;
     private final StoreFiles localFiles;
-    private final Disk bucket;
+    private final ObjectInventory inventory;
     private final ObjectTransfers transfers;
+    private final BucketProbe probe;
+    private final ObjectScrubber scrubber;
     private final Supplier<@Nullable Source> sourceSupplier;
     private final MaintenanceLoop loop;
-    private final Random sampleRandom = new Random();
-
-    /** The files that exist only as objects. Changes hold the monitor. */
-    private volatile LongRanges releasedNumbers = LongRanges.EMPTY;
-
-    /** The files that have an object, as far as is known. Null until the store has been listed. */
-    private volatile @Nullable LongRanges storedNumbers;
-
-    /** The heights that no peer supplied when the latest listing began, if that listing was evidence of what the store lacks. */
-    private volatile LongRanges checkedHeights = LongRanges.EMPTY;
-
-    private volatile boolean isListingEmpty;
-
-    /** The released files that have failed a check, and have neither passed one nor been replaced since. Changes hold the monitor. */
-    private volatile LongRanges damagedNumbers = LongRanges.EMPTY;
+    private final LongRanges requiredHeights;
 
     /** The files whose latest transfer has failed, with the latest cause. */
     private volatile LongRanges failedNumbers = LongRanges.EMPTY;
@@ -75,26 +66,42 @@ final class ObjectArchiver {
     private volatile @Nullable String failure;
 
     // These belong to the transfer executor.
-    private @Nullable BlockFiles listedFiles;
     private LongRanges deferredNumbers = LongRanges.EMPTY;
     private long deferralEndMillis;
-    private long probeMillis = Long.MIN_VALUE;
-    private long listedMillis;
-    private long sampleMillis;
+
+    /** The files whose key has held an intact object with other content. No later failure to read it permits its replacement. */
+    private LongRanges conflictingNumbers = LongRanges.EMPTY;
+
+    private @Nullable String loggedProblem;
+    private long loggingMillis = Long.MIN_VALUE;
 
     ObjectArchiver(
             HistoryContext context,
             ObjectStorage storage,
-            CircuitBreaker store,
             StoreFiles localFiles,
+            ObjectInventory inventory,
+            IntegrityTracker integrity,
             Supplier<@Nullable Source> sourceSupplier) {
         this.context = context;
-        this.store = store;
         this.localFiles = localFiles;
+        this.inventory = inventory;
         this.sourceSupplier = sourceSupplier;
-        bucket = new BucketDisk(store, context.settings.genesis(), storage.readAheadExecutor());
+        store = new MeteredStore(storage.store());
+        breaker = new CircuitBreaker(store, new ObjectNames(context.settings.genesis()));
         transfers = new ObjectTransfers(context.settings, storage, store, localFiles);
-        loop = new MaintenanceLoop(context, bucket, storage.transferExecutor(), this::runGuardedStep);
+        probe = new BucketProbe(context, store, breaker, localFiles, inventory);
+        scrubber = new ObjectScrubber(context, inventory, transfers, probe, breaker, integrity);
+        loop = new MaintenanceLoop(context, store, storage.transferExecutor(), this::runGuardedStep);
+        requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
+    }
+
+    /** The store for readers, whose requests fail at once during an outage. */
+    ObjectStore getReaderStore() {
+        return breaker;
+    }
+
+    ObjectScrubber getScrubber() {
+        return scrubber;
     }
 
     void scheduleStep() {
@@ -102,105 +109,99 @@ final class ObjectArchiver {
     }
 
     boolean isStoreAbsent() {
-        return store.isOpen();
+        return breaker.getOutage() != null;
     }
 
-    /** The heights that the store may supply: all but those that a listing has shown it to lack. */
-    LongRanges getPossibleHeights() {
-        // A listing writes these two fields in the opposite order.
-        LongRanges checked = checkedHeights;
-        return LongRanges.from(1).subtract(checked).unite(getStoredHeights());
+    /** True if a probe has recently read from the store. A stalled step prevents the probes. */
+    boolean isStoreVerified() {
+        return !isStoreAbsent() && !loop.isStalled();
     }
 
-    /** The required heights that no peer supplies, and that the store has neither listed nor been shown to lack. */
+    /** The required heights that neither the archive, a peer nor a listing has. A store may hide objects, so they may still exist. */
     LongRanges findUnconfirmedHeights() {
+        Source source = sourceSupplier.get();
         return context.unobtainableHeights
-                .intersect(LongRanges.from(context.settings.archiveFirstHeight()))
-                .subtract(checkedHeights)
-                .subtract(getStoredHeights());
-    }
-
-    LongRanges getReleasedHeights() {
-        return expandNumbers(releasedNumbers);
-    }
-
-    /** Call it when a repair has published a local file. */
-    synchronized void markLocal(long number) {
-        releasedNumbers = releasedNumbers.subtract(LongRanges.of(number));
+                .intersect(requiredHeights)
+                .subtract(inventory.getBucketHeights())
+                .subtract(source == null ? LongRanges.EMPTY : source.getArchiveHeights());
     }
 
     HistoryStatus.ObjectStatus getStatus() {
-        LongRanges damaged = damagedNumbers.intersect(releasedNumbers);
-        String problem = loop.findProblem();
-        if (problem == null && !failedNumbers.isEmpty()) {
-            problem = failure;
-        }
-        if (problem == null && !damaged.isEmpty()) {
-            problem = "the objects of fileNumbers=" + damaged + " are missing or damaged";
-        }
-        if (problem == null && isListingEmpty && !findUnconfirmedHeights().isEmpty()) {
-            problem = "the bucket lists no block file, and no peer supplies heights=" + findUnconfirmedHeights();
-        }
         Source source = sourceSupplier.get();
-        long lagFileCount = source == null
-                ? 0
-                : findCompleteNumbers(source)
-                        .subtract(releasedNumbers)
-                        .subtract(Objects.requireNonNullElse(storedNumbers, LongRanges.EMPTY))
-                        .countValues();
+        long lagFileCount = source == null ? 0 : findLaggingNumbers(source).countValues();
+        String problem = loop.findProblem();
         return new HistoryStatus.ObjectStatus(
-                problem,
+                problem != null || source == null ? problem : findProblem(source),
                 lagFileCount,
-                releasedNumbers.countValues(),
-                transfers.getUploadedBytes(),
+                inventory.getReleasedNumbers().countValues(),
+                store.getUploadedBytes(),
                 store.getDownloadedBytes());
+    }
+
+    private @Nullable String findProblem(Source source) {
+        String problem = probe.findProblem();
+        if (problem != null || !failedNumbers.isEmpty()) {
+            return problem != null ? problem : failure;
+        }
+        LongRanges damagedNumbers = inventory
+                .getDamagedNumbers()
+                .intersect(source.files()
+                        .getFileNumbers(source.getArchiveHeights())
+                        .unite(inventory.getReleasedNumbers()));
+        if (!damagedNumbers.isEmpty()) {
+            return "the objects of fileCount=" + damagedNumbers.countValues() + " from fileNumber="
+                    + damagedNumbers.getFirst() + " to " + damagedNumbers.getLast() + " are missing or damaged";
+        }
+        LongRanges heights = findUnconfirmedHeights();
+        return heights.isEmpty()
+                ? null
+                : "the bucket lists no block file, and no peer supplies the blocks, for heights=" + heights
+                        + ". Restore the objects or import a copy. If those blocks are lost, set archive_first_height="
+                        + (heights.getLast() + 1);
     }
 
     /** No failure here may stop the validator. */
     private boolean runGuardedStep() throws IOException {
         try {
-            return runStep();
+            Source source = sourceSupplier.get();
+            return source != null && runStep(source);
         } catch (RuntimeException | LinkageError exception) {
             throw new IOException(exception.toString(), exception);
         }
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private boolean runStep() throws IOException {
-        Source source = sourceSupplier.get();
-        long intervalMillis = findUnconfirmedHeights().isEmpty() ? LISTING_INTERVAL_MILLIS : PROBE_INTERVAL_MILLIS;
-        if (source != null && (source.files() != listedFiles || context.nowMillis - listedMillis >= intervalMillis)) {
-            listFiles(source);
+    /** The pass of the scrub waits for the transfers, on which the space of the archive depends. */
+    private boolean runStep(Source source) throws IOException {
+        boolean hasWork = probe.runStep();
+        hasWork |= runTransfers(source);
+        if (!isStoreAbsent()) {
+            hasWork |= scrubber.checkSuspectedObject(source.files());
+            hasWork = hasWork || scrubber.scrubNextObject(source.files());
         }
-        if (store.isOpen() || context.nowMillis >= probeMillis) {
-            bucket.listFiles(Disk.ROOT);
-            probeMillis = context.nowMillis + PROBE_INTERVAL_MILLIS;
-        }
-        return source != null && runTransfers(source);
+        logProblem(findProblem(source));
+        return hasWork;
     }
 
-    /**
-     * Lists only those subdirectories of the store that are not wholly released. A store that has temporarily lost its metadata lists
-     * nothing too, so a new bucket proves an absence only from its first upload on.
-     */
-    private void listFiles(Source source) throws IOException {
-        LongRanges unobtainableHeights = context.unobtainableHeights;
-        LongRanges allNumbers = LongRanges.from(0);
-        synchronized (this) {
-            // In this order, a file that is published meanwhile counts as local.
-            releasedNumbers = new TreeListing(localFiles.getDisk(), FileKind.RELEASE_RECORD)
-                    .findNumbers(allNumbers)
-                    .subtract(new TreeListing(localFiles.getDisk(), FileKind.BLOCKS).findNumbers(allNumbers));
+    /** Logs each change, at most once per deferral. */
+    private void logProblem(@Nullable String problem) {
+        if (!Objects.equals(problem, loggedProblem) && context.nowMillis >= loggingMillis) {
+            loggedProblem = problem;
+            loggingMillis = context.nowMillis + DEFERRAL_MILLIS;
+            if (problem == null) {
+                LOGGER.info("The failure of archive_url={} has ended", store);
+            } else {
+                LOGGER.warn("An operation on archive_url={} has failed, and will be retried: {}", store, problem);
+            }
         }
-        LongRanges released = releasedNumbers;
-        TreeListing listing = new TreeListing(bucket, FileKind.BLOCKS);
-        LongRanges listedNumbers = listing.findNumbers(allNumbers.subtract(released));
-        isListingEmpty = listing.findLastNumber() == LongRanges.NONE;
-        storedNumbers = listedNumbers.unite(released);
-        checkedHeights = isListingEmpty ? LongRanges.EMPTY : unobtainableHeights;
-        listedFiles = source.files();
-        listedMillis = context.nowMillis;
-        sampleMillis = context.nowMillis + context.settings.scrubPauseMillis();
+    }
+
+    /** The local files that lack an intact object. */
+    private LongRanges findLaggingNumbers(Source source) {
+        LongRanges heights = source.getArchiveHeights();
+        return source.files()
+                .getFileNumbers(heights)
+                .subtract(inventory.getReleasedNumbers())
+                .subtract(inventory.findUploadedNumbers(heights).subtract(inventory.getDamagedNumbers()));
     }
 
     /** Runs at most one transfer of each kind. Returns true if there was one. */
@@ -209,131 +210,105 @@ final class ObjectArchiver {
             deferredNumbers = LongRanges.EMPTY;
         }
         BlockFiles files = source.files();
-        LongRanges stored = Objects.requireNonNull(storedNumbers);
-        LongRanges complete = findCompleteNumbers(source);
-        LongRanges local = complete.subtract(releasedNumbers);
-        LongRanges dataNumbers = files.getFileNumbers(source.dataHeights());
-        LongRanges uploads = local.subtract(stored);
-        LongRanges releases = local.intersect(stored).subtract(dataNumbers);
-        LongRanges restorations = stored.subtract(complete)
-                .intersect(files.getFileNumbers(
-                        LongRanges.from(context.settings.archiveFirstHeight()).subtract(source.dataHeights())));
+        LongRanges heights = source.getArchiveHeights();
+        conflictingNumbers = conflictingNumbers.intersect(
+                files.getFileNumbers(inventory.getBucketHeights()).unite(probe.getUnlistedNumbers()));
+        LongRanges restorations = files.getFileNumbers(
+                        inventory.getBucketHeights().subtract(heights).subtract(source.dataHeights()))
+                .intersect(files.getFileNumbers(requiredHeights));
+        LongRanges awaitedNumbers = files.getFileNumbers(
+                        requiredHeights.subtract(heights).subtract(context.unobtainableHeights))
+                .unite(restorations.subtract(failedNumbers));
+        LongRanges uploads = findLaggingNumbers(source).subtract(awaitedNumbers).subtract(probe.getUnlistedNumbers());
+        LongRanges releases = inventory
+                .findCompleteNumbers(heights)
+                .intersect(inventory.getObjectNumbers())
+                .subtract(inventory.getDamagedNumbers())
+                .subtract(inventory.getReleasedNumbers())
+                .subtract(files.getFileNumbers(source.dataHeights()));
         failedNumbers = failedNumbers.intersect(uploads.unite(releases).unite(restorations));
-        boolean hasActed = runTransfer(uploads, number -> uploadFile(number, files));
-        hasActed |= runTransfer(releases, this::releaseFile);
-        if (localFiles.getDisk().getFreeBytes() >= context.settings.minFreeDiskBytes()) {
-            hasActed |= runTransfer(restorations, number -> restoreFile(number, files));
+        // A new object may end an outage of reads that only the old ones have.
+        boolean hasActed = runTransfer(uploads, files, this::uploadFile);
+        // Release 0.3.0 would take a released file for lost, and a validator may return to it while it accepts the
+        // marker.
+        if (!isStoreAbsent() && !releases.isEmpty() && !localFiles.hasOutdatedArchiveMarker()) {
+            hasActed |= runTransfer(releases, files, (number, _) -> releaseFile(number));
         }
-        return checkSample(files) || hasActed;
+        if (!isStoreAbsent() && localFiles.getDisk().getFreeBytes() >= context.settings.minFreeDiskBytes()) {
+            hasActed |= runTransfer(restorations, files, this::restoreFile);
+        }
+        return hasActed;
     }
 
-    private boolean runTransfer(LongRanges numbers, Transfer transfer) throws IOException {
+    private boolean runTransfer(LongRanges numbers, BlockFiles files, Transfer transfer) throws IOException {
         long number = numbers.subtract(deferredNumbers).getFirst();
         if (number == LongRanges.NONE) {
             return false;
         }
         try {
-            transfer.transferFile(number);
+            transfer.transferFile(number, files);
         } catch (IOException | MalformedException exception) {
-            deferFile(number);
-            if (store.isOpen()) {
-                throw exception;
-            }
-            String message =
-                    "cannot transfer file=" + FileKind.BLOCKS.formatName(number) + ": " + exception.getMessage();
-            if (failedNumbers.isEmpty()) {
-                LOGGER.warn("A transfer of archive_url={} has failed, and will be retried: {}", store, message);
-            }
-            failure = message;
+            deferralEndMillis = context.nowMillis + DEFERRAL_MILLIS;
+            deferredNumbers = deferredNumbers.unite(LongRanges.of(number));
+            failure = "cannot transfer file=" + FileKind.BLOCKS.formatName(number) + ": " + exception.getMessage();
             failedNumbers = failedNumbers.unite(LongRanges.of(number));
+            // An outage ends the step, so that it does not fail every other file too.
+            probe.probeStore();
         }
         return true;
     }
 
     private void uploadFile(long number, BlockFiles files) throws IOException {
+        LongRanges heights = files.getIndexedHeights(number);
+        ObjectTransfers.Replacement replacement = ObjectTransfers.Replacement.IF_DAMAGED;
+        if (conflictingNumbers.contains(number)) {
+            replacement = ObjectTransfers.Replacement.NEVER;
+        } else if (inventory.getDamagedNumbers().contains(number) && !isStoreAbsent()) {
+            replacement = ObjectTransfers.Replacement.IF_DAMAGED_OR_UNREADABLE;
+        }
         try {
-            transfers.uploadFile(number);
+            transfers.uploadFile(heights, replacement);
         } catch (DamageException damage) {
             // Starts the repair of the local file.
             files.getIndex().indexFile(number, BlockRecords::readVerifiedContent);
             throw damage;
+        } catch (ObjectConflictException conflict) {
+            conflictingNumbers = conflictingNumbers.unite(LongRanges.of(number));
+            throw conflict;
         }
-        storedNumbers = Objects.requireNonNull(storedNumbers).unite(LongRanges.of(number));
+        if (inventory.getDamagedNumbers().contains(number)) {
+            transfers.checkObject(heights, /* isReleased= */ false);
+        }
+        conflictingNumbers = conflictingNumbers.subtract(LongRanges.of(number));
+        inventory.markIntact(heights);
     }
 
     private void releaseFile(long number) throws IOException {
         try {
             transfers.releaseFile(number);
-        } catch (ObjectDamageException damage) {
+        } catch (ObjectDamageException | ObjectReadException | ObjectConflictException exception) {
             // The upload verifies the local file again, and replaces the object.
-            storedNumbers = Objects.requireNonNull(storedNumbers).subtract(LongRanges.of(number));
-            throw damage;
+            scrubber.recordFailedRead(number, exception);
+            throw exception;
+        } finally {
+            inventory.refreshFile(number);
         }
-        synchronized (this) {
-            if (!localFiles.hasFile(FileKind.BLOCKS, number)) {
-                releasedNumbers = releasedNumbers.unite(LongRanges.of(number));
-            }
-        }
-        damagedNumbers = damagedNumbers.subtract(LongRanges.of(number));
     }
 
     private void restoreFile(long number, BlockFiles files) throws IOException {
-        transfers.restoreFile(number, bucket, files.getIndex());
-        markLocal(number);
-    }
-
-    /**
-     * Checks a released file of which a read has failed, or else a random one after each pause. If its object is damaged, all of its
-     * blocks count as unreadable until a retry, so that the archive fetches the lost ones from peers.
-     */
-    private boolean checkSample(BlockFiles files) throws IOException {
-        ReadErrors readErrors = files.getTier().getReadErrors();
-        LongRanges released = releasedNumbers;
-        LongRanges unreadableNumbers = files.getFileNumbers(readErrors.getUnreadableHeights());
-        damagedNumbers = damagedNumbers.intersect(unreadableNumbers);
-        long number = unreadableNumbers
-                .intersect(released)
-                .subtract(damagedNumbers)
-                .subtract(deferredNumbers)
-                .getFirst();
-        if (number == LongRanges.NONE) {
-            if (context.nowMillis < sampleMillis || released.isEmpty()) {
-                return false;
+        LongRanges heights = files.getFileHeights(LongRanges.of(number));
+        if (!inventory.getObjectNumbers().contains(number)) {
+            for (PartialObject object : inventory.getPartialObjects()) {
+                LongRanges objectHeights = object.getHeights(context.settings.fileBlockCount());
+                if (object.number() == number
+                        && !files.getIndexedHeights(number).containsAll(objectHeights)) {
+                    transfers.restoreBlocks(objectHeights, files);
+                }
             }
-            sampleMillis = context.nowMillis + context.settings.scrubPauseMillis();
-            number = released.findNext(sampleRandom.nextLong(released.getFirst(), released.getLast() + 1));
+        } else {
+            transfers.restoreBlocks(heights, files);
+            inventory.markIntact(heights);
         }
-        try {
-            transfers.checkObject(number);
-            deferFile(number);
-        } catch (ObjectDamageException damage) {
-            LOGGER.warn("The blocks of a damaged object will be fetched from peers: {}", damage.getMessage());
-            damagedNumbers = damagedNumbers.unite(LongRanges.of(number));
-            for (long height : expandNumbers(LongRanges.of(number))) {
-                readErrors.recordFailedRead(height, damage);
-            }
-        }
-        return false;
-    }
-
-    private void deferFile(long number) {
-        deferralEndMillis = context.nowMillis + DEFERRAL_MILLIS;
-        deferredNumbers = deferredNumbers.unite(LongRanges.of(number));
-    }
-
-    private static LongRanges findCompleteNumbers(Source source) {
-        BlockFiles files = source.files();
-        LongRanges heights = files.getIndex().getCoverage().heights();
-        LongRanges numbers = files.getFileNumbers(heights);
-        return numbers.subtract(
-                files.getFileNumbers(files.getFileHeights(numbers).subtract(heights)));
-    }
-
-    private LongRanges getStoredHeights() {
-        return expandNumbers(Objects.requireNonNullElse(storedNumbers, LongRanges.EMPTY));
-    }
-
-    private LongRanges expandNumbers(LongRanges numbers) {
-        return numbers.expandValues(context.settings.fileBlockCount()).intersect(LongRanges.from(1));
+        inventory.refreshFile(number);
     }
 }

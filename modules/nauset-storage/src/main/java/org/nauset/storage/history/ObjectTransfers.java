@@ -2,20 +2,21 @@ package org.nauset.storage.history;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
+import java.util.Iterator;
+import java.util.List;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.disk.ForwardingDisk;
+import org.nauset.storage.disk.ReadOnlyDisk;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileBuilder;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
-import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.log.BlockRow;
@@ -23,20 +24,31 @@ import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogCursor;
 import org.nauset.storage.object.ContentIdentity;
+import org.nauset.storage.object.ObjectConflictException;
 import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.object.ObjectEncoder;
 import org.nauset.storage.object.ObjectNames;
+import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectReader;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.object.ObjectStore;
+import org.nauset.storage.object.PartialObject;
 import org.nauset.storage.object.ReleasedFileDisk;
 
-/** Moves one complete block file between the archive directory and the object store. Each operation can be repeated after a crash. */
+/**
+ * Moves one block file between the archive directory and the object store. The file's heights select its object. Each operation can be
+ * repeated after a crash.
+ */
 final class ObjectTransfers {
-    private interface BlockConsumer {
-        void acceptBlock(CertifiedBlock block) throws IOException;
+    /** When an upload replaces an object that it cannot compare with its file. */
+    enum Replacement {
+        NEVER,
+        IF_DAMAGED,
+        /** For an object whose reads have failed while those of others succeeded. */
+        IF_DAMAGED_OR_UNREADABLE
     }
 
+    private final int fileBlockCount;
     private final Genesis genesis;
     private final ObjectStorage storage;
     private final ObjectStore store;
@@ -45,38 +57,36 @@ final class ObjectTransfers {
     /** The archive without its released files. */
     private final StoreFiles localFiles;
 
-    private final LongAdder uploadedBytes = new LongAdder();
-
     ObjectTransfers(StoreSettings settings, ObjectStorage storage, ObjectStore store, StoreFiles localFiles) {
         this.storage = storage;
         this.store = store;
         this.localFiles = localFiles;
         genesis = settings.genesis();
+        fileBlockCount = settings.fileBlockCount();
         names = new ObjectNames(genesis);
     }
 
-    long getUploadedBytes() {
-        return uploadedBytes.sum();
-    }
-
     /**
-     * Uploads a file and its index. Only an object that is damaged or has the same content is replaced, because any other may be the
-     * only copy of another history.
+     * Uploads a file, and the index of a complete one. An intact object is not written again, which a bucket may refuse.
+     *
+     * @throws ObjectConflictException if the object has other content
      */
-    void uploadFile(long number) throws IOException {
+    void uploadFile(LongRanges heights, Replacement replacement) throws IOException {
+        long number = getFileNumber(heights);
         try (DiskFile file = openLocalFile(FileKind.BLOCKS, number)) {
             ObjectEncoder encoder = new ObjectEncoder(file);
-            readValidBlocks(localFiles, number, _ -> {});
-            String key = formatKey(FileKind.BLOCKS, number);
-            ContentIdentity existing = findIdentity(key);
-            if (existing != null && !existing.equals(encoder.getIdentity())) {
-                throw new IOException("object=" + key + " holds other blocks than the archive's verified file;"
-                        + " check it with `nauset audit verify`, and move it out of the bucket");
+            try (LogCursor cursor = new LogCursor(localFiles)) {
+                for (BlockRow row : scanRows(localFiles, heights)) {
+                    readValidBlock(cursor, row);
+                }
             }
-            try (DiskFile index = openLocalFile(FileKind.INDEX, number)) {
-                uploadedBytes.add(new ObjectEncoder(index).uploadTo(store, formatKey(FileKind.INDEX, number)));
+            String key = formatBlocksKey(heights);
+            if (needsUpload(key, encoder.getIdentity(), replacement)) {
+                if (isComplete(heights)) {
+                    uploadIndex(number);
+                }
+                encoder.uploadTo(store, key);
             }
-            uploadedBytes.add(encoder.uploadTo(store, key));
         } finally {
             localFiles.evictDataFile(number);
         }
@@ -89,13 +99,8 @@ final class ObjectTransfers {
      */
     void releaseFile(long number) throws IOException {
         try (Closeable _ = localFiles.getDisk().acquireFileLock(number)) {
-            ContentIdentity identity;
-            try (DiskFile file = openLocalFile(FileKind.BLOCKS, number)) {
-                identity = ObjectEncoder.computeIdentity(file);
-            }
+            ContentIdentity identity = computeLocalIdentity(number);
             createReader().checkContent(formatKey(FileKind.BLOCKS, number), identity);
-            // Release 0.3.0 would take the file for lost.
-            localFiles.upgradeArchiveMarker(number);
             FileBuilder record = localFiles.createBuilder(FileKind.RELEASE_RECORD, number);
             record.addRecord(RecordType.CONTENT_IDENTITY, identity::write);
             localFiles.publishFile(record);
@@ -103,25 +108,81 @@ final class ObjectTransfers {
         }
     }
 
-    /** Downloads and verifies a whole file, and publishes it in place of what the archive has of it. */
-    void restoreFile(long number, Disk bucket, BlockIndex index) throws IOException {
+    /** Downloads and verifies the object with these heights, and publishes its blocks together with the others of the archive's file. */
+    void restoreBlocks(LongRanges objectHeights, BlockFiles target) throws IOException {
+        long number = getFileNumber(objectHeights);
+        StoreFiles objectFiles = localFiles.withDisk(openObjectAsDisk(formatBlocksKey(objectHeights)));
         try (Closeable _ = localFiles.getDisk().acquireFileLock(number);
-                StagedFile staged = new StagedFile(localFiles, FileKind.IMPORTED_BLOCKS, number)) {
-            readValidBlocks(localFiles.withDisk(bucket), number, block -> staged.addBlock(new BlockContent(block)));
-            staged.publishTo(index);
+                StagedFile staged = new StagedFile(localFiles, FileKind.IMPORTED_BLOCKS, number);
+                LogCursor cursor = new LogCursor(objectFiles)) {
+            Iterator<BlockRow> rows = scanRows(objectFiles, objectHeights).iterator();
+            if (!isComplete(objectHeights)) {
+                // An import may have added blocks that the index omits.
+                target.refreshIndex(number);
+            }
+            for (long height : objectHeights.unite(target.getIndexedHeights(number))) {
+                staged.addBlock(
+                        objectHeights.contains(height)
+                                ? new BlockContent(readValidBlock(cursor, rows.next()))
+                                : target.readForMerge(height));
+            }
+            staged.publishTo(target.getIndex());
         }
     }
 
-    /** Reads the whole object, and throws {@link ObjectDamageException} unless it matches its release record. */
-    void checkObject(long number) throws IOException {
-        new ReleasedFileDisk(localFiles.getDisk(), genesis, store, storage.readAheadExecutor())
-                .checkObject(localFiles.formatPath(FileKind.BLOCKS, number));
+    /**
+     * Reads the whole object, and returns the size of its file.
+     *
+     * @throws ObjectDamageException unless the object matches its release record, or else the local file
+     */
+    long checkObject(LongRanges heights, boolean isReleased) throws IOException {
+        long number = getFileNumber(heights);
+        ContentIdentity identity = isReleased
+                ? new ReleasedFileDisk(localFiles.getDisk(), genesis, store, storage.readAheadExecutor())
+                        .readIdentity(localFiles.formatPath(FileKind.BLOCKS, number))
+                : computeLocalIdentity(number);
+        createReader().checkContent(formatBlocksKey(heights), identity);
+        return identity.sizeBytes();
     }
 
-    /** Requires every block of the file, in ascending order, with valid hashes and a valid signature. */
-    private void readValidBlocks(StoreFiles files, long number, BlockConsumer consumer) throws IOException {
+    private boolean needsUpload(String key, ContentIdentity identity, Replacement replacement) throws IOException {
+        String conflict = "holds other blocks than the archive's verified file;"
+                + " check it with `nauset audit verify`, and move it out of the bucket";
+        try {
+            ObjectReader reader = createReader();
+            if (!reader.readIdentity(key).equals(identity)) {
+                throw new ObjectConflictException(key, conflict);
+            }
+            reader.checkContent(key, identity);
+            return false;
+        } catch (ObjectDamageException | ObjectReadException exception) {
+            if (replacement == Replacement.NEVER) {
+                throw new ObjectConflictException(key, conflict);
+            }
+            if (exception instanceof ObjectReadException && replacement == Replacement.IF_DAMAGED) {
+                throw exception;
+            }
+            return true;
+        }
+    }
+
+    /** An index is derived, so any other object is replaced. */
+    private void uploadIndex(long number) throws IOException {
+        try (DiskFile index = openLocalFile(FileKind.INDEX, number)) {
+            ObjectEncoder encoder = new ObjectEncoder(index);
+            String key = formatKey(FileKind.INDEX, number);
+            try {
+                createReader().checkContent(key, encoder.getIdentity());
+            } catch (ObjectDamageException | ObjectReadException missingOrDamaged) {
+                encoder.uploadTo(store, key);
+            }
+        }
+    }
+
+    /** Requires an undamaged file with exactly these heights, in ascending order. */
+    private List<BlockRow> scanRows(StoreFiles files, LongRanges heights) throws IOException {
+        long number = getFileNumber(heights);
         FileTable table = FileScan.scanFile(files, number).getTable();
-        LongRanges heights = files.getFileHeights(number);
         if (table.hasDamage()
                 || !table.blocks().stream()
                         .map(BlockRow::height)
@@ -129,24 +190,55 @@ final class ObjectTransfers {
                         .equals(heights.streamValues().boxed().toList())) {
             throw new DamageException(FileKind.BLOCKS, number, "it lacks an intact block of heights=" + heights);
         }
-        try (LogCursor cursor = new LogCursor(files)) {
-            for (BlockRow row : table.blocks()) {
-                CertifiedBlock block = BlockRecords.readBlock(cursor, row);
-                if (!storage.hasValidSignature().test(block.checkpoint())) {
-                    throw new DamageException(
-                            FileKind.BLOCKS, number, "the signature at height=" + row.height() + " is invalid");
-                }
-                consumer.acceptBlock(block);
-            }
+        return table.blocks();
+    }
+
+    /** Requires valid hashes and a valid signature. */
+    private CertifiedBlock readValidBlock(LogCursor cursor, BlockRow row) throws IOException {
+        CertifiedBlock block = BlockRecords.readBlock(cursor, row);
+        if (!storage.hasValidSignature().test(block.checkpoint())) {
+            throw new DamageException(
+                    FileKind.BLOCKS, row.getFileNumber(), "the signature at height=" + row.height() + " is invalid");
+        }
+        return block;
+    }
+
+    private ContentIdentity computeLocalIdentity(long number) throws IOException {
+        try (DiskFile file = openLocalFile(FileKind.BLOCKS, number)) {
+            return ObjectEncoder.computeIdentity(file);
+        } finally {
+            localFiles.evictDataFile(number);
         }
     }
 
-    private @Nullable ContentIdentity findIdentity(String key) throws IOException {
-        try {
-            return createReader().readIdentity(key);
-        } catch (ObjectDamageException missingOrDamaged) {
-            return null;
+    /** A disk that opens this object for every name. */
+    private Disk openObjectAsDisk(String key) {
+        ObjectReader reader = createReader();
+        return new ForwardingDisk(new ReadOnlyDisk(List.of())) {
+            @Override
+            public DiskFile openForReading(String name) throws IOException {
+                return reader.openFile(key, reader.readIdentity(key));
+            }
+        };
+    }
+
+    private long getFileNumber(LongRanges heights) throws IOException {
+        if (heights.isEmpty()) {
+            throw new IOException("the file has lost all of its blocks");
         }
+        return heights.getFirst() / fileBlockCount;
+    }
+
+    private boolean isComplete(LongRanges heights) throws IOException {
+        return heights.equals(localFiles.getFileHeights(getFileNumber(heights)));
+    }
+
+    private String formatBlocksKey(LongRanges heights) throws IOException {
+        String path = localFiles.formatPath(FileKind.BLOCKS, getFileNumber(heights));
+        return names.formatKey(
+                isComplete(heights)
+                        ? path
+                        : path + PartialObject.create(heights, fileBlockCount).formatSuffix());
     }
 
     /** Its cache is empty, so every byte comes from the store. */

@@ -2,9 +2,7 @@ package org.nauset.storage.history;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.collection.LongRanges;
-import org.nauset.protocol.rate.TokenBucket;
 
 /**
  * Checks every stored block against its checksums at a bounded rate. A pass runs from the newest height down, so it ends
@@ -19,19 +17,18 @@ final class Scrubber {
 
     private final HistoryContext context;
     private final IntegrityTracker integrity;
-    private final TokenBucket rateLimiter;
+    private final ScrubRateLimiter rateLimiter;
 
     /** By tier, the file whose blocks are being checked. */
     private final Map<BlockTier, Long> currentFiles = new HashMap<>();
 
     private volatile long scrubbedHeight;
-    private boolean hasStarted;
 
     Scrubber(HistoryContext context, IntegrityTracker integrity, long scrubbedHeight) {
         this.context = context;
         this.integrity = integrity;
         this.scrubbedHeight = scrubbedHeight;
-        rateLimiter = context.createReadTimeBucket();
+        rateLimiter = new ScrubRateLimiter(context, integrity, MIN_BLOCK_COST_BYTES);
     }
 
     /** The height that was checked last, or 0 between passes. */
@@ -42,18 +39,14 @@ final class Scrubber {
     void runStep(BlockTiers tiers, LongRanges skippedHeights) {
         currentFiles.keySet().retainAll(tiers.listTiers());
         long stepNanos = context.getNowNanos();
-        if (!hasStarted) {
-            hasStarted = true;
-            pauseReads(context.settings.scrubPauseMillis());
-        }
-        while (rateLimiter.hasTokens(stepNanos)) {
+        while (rateLimiter.permitsCheck(stepNanos)) {
             LongRanges heights = tiers.getHeights().subtract(skippedHeights);
             scrubbedHeight =
                     Math.max(0, scrubbedHeight == 0 ? heights.getLast() : heights.findPrevious(scrubbedHeight - 1));
             if (scrubbedHeight == 0) {
                 tiers.listTiers().forEach(this::finishFile);
                 integrity.recordScrubPass();
-                pauseReads(context.settings.scrubPauseMillis());
+                rateLimiter.pauseChecks(context.settings.scrubPauseMillis());
             } else {
                 tiers.listTiers().forEach(this::checkBlock);
             }
@@ -65,31 +58,19 @@ final class Scrubber {
             return;
         }
         BlockTier.CheckedBlock block = tier.checkBlock(scrubbedHeight);
-        chargeBytes(block == null ? 0 : block.sizeBytes());
+        rateLimiter.chargeBytes(block == null ? 0 : block.sizeBytes());
         if (block != null && block.fileNumber() != currentFiles.getOrDefault(tier, LongRanges.NONE)) {
             finishFile(tier);
             currentFiles.put(tier, block.fileNumber());
         } else if (tier.getReadErrors().getUnreadableHeights().contains(scrubbedHeight)) {
-            pauseReads(READ_ERROR_PAUSE_MILLIS);
+            rateLimiter.pauseChecks(READ_ERROR_PAUSE_MILLIS);
         }
     }
 
     private void finishFile(BlockTier tier) {
         Long number = currentFiles.remove(tier);
         if (number != null) {
-            chargeBytes(tier.checkFile(number));
+            rateLimiter.chargeBytes(tier.checkFile(number));
         }
-    }
-
-    private void pauseReads(long pauseMillis) {
-        rateLimiter.drainUntil(context.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(pauseMillis));
-    }
-
-    private void chargeBytes(long byteCount) {
-        integrity.recordScrubbedBytes(byteCount);
-        rateLimiter.consumeTokens(
-                TimeUnit.SECONDS.toMicros(Math.max(byteCount, MIN_BLOCK_COST_BYTES))
-                        / context.settings.scrubBytesPerSecond(),
-                context.getNowNanos());
     }
 }

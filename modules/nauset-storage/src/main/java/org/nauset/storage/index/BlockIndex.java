@@ -1,5 +1,6 @@
 package org.nauset.storage.index;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
+import org.nauset.storage.disk.RemoteReadException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileGroup;
 import org.nauset.storage.file.FileKind;
@@ -229,7 +231,24 @@ public final class BlockIndex implements BlockSource {
         }
     }
 
+    /** A file whose object is unreadable leaves the index until it is restored or fetched, so that the other files stay usable. */
     private Coverage rebuildIndex(long number, BlockReader<BlockContent> reader) throws IOException {
+        try {
+            return scanAndIndexFile(number, reader);
+        } catch (IOException exception) {
+            if (Throwables.getCausalChain(exception).stream().noneMatch(RemoteReadException.class::isInstance)) {
+                throw exception;
+            }
+            mountCheck.run();
+            if (coverage.fileNumbers().contains(number) || files.hasFile(FileKind.INDEX, number)) {
+                LOGGER.warn("Cannot rebuild an index in directory={}: {}", files.getDisk(), exception.getMessage());
+                deleteIndex(number);
+            }
+            return Coverage.EMPTY;
+        }
+    }
+
+    private Coverage scanAndIndexFile(long number, BlockReader<BlockContent> reader) throws IOException {
         MemoryRun postings = new MemoryRun();
         StoreFiles maskedFiles = files.maskBadSectors();
         FileTable table = postings.addReadableBlocks(

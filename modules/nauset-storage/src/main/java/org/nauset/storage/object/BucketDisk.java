@@ -4,16 +4,23 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.ForwardingDisk;
 import org.nauset.storage.disk.ReadOnlyDisk;
 
-/** The objects of one cluster as a read-only archive directory. A file exists if the latest listing of its subdirectory has it. */
+/**
+ * The objects of one cluster as a read-only archive directory. A file exists if the latest listing of its subdirectory has it. A block
+ * file without a complete object is the partial one with the most blocks.
+ */
 public final class BucketDisk extends ForwardingDisk {
     private static final int MAX_CACHED_LISTING_COUNT = 4;
 
@@ -21,7 +28,8 @@ public final class BucketDisk extends ForwardingDisk {
     private final ObjectNames names;
     private final ObjectReader reader;
 
-    private final Cache<String, Set<String>> listings = CacheBuilder.newBuilder()
+    /** By subdirectory and file name, what the object's name appends to the file's. */
+    private final Cache<String, Map<String, String>> listings = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_CACHED_LISTING_COUNT)
             .build();
@@ -35,26 +43,42 @@ public final class BucketDisk extends ForwardingDisk {
 
     @Override
     public List<String> listFiles(String subdirectory) throws IOException {
-        List<String> fileNames = names.listFiles(store, subdirectory);
-        listings.put(subdirectory, Set.copyOf(fileNames));
-        return fileNames;
+        return List.copyOf(readListing(subdirectory).keySet());
     }
 
     @Override
     public boolean hasFile(String name) throws IOException {
-        int nameStart = name.lastIndexOf('/') + 1;
-        String subdirectory = nameStart == 0 ? Disk.ROOT : name.substring(0, nameStart - 1);
-        Set<String> listing = listings.getIfPresent(subdirectory);
-        return (listing != null ? listing : listFiles(subdirectory)).contains(name.substring(nameStart));
+        return findSuffix(name) != null;
     }
 
     @Override
     public DiskFile openForReading(String name) throws IOException {
-        if (!hasFile(name)) {
+        String suffix = findSuffix(name);
+        if (suffix == null) {
             throw new NoSuchFileException(name);
         }
-        String key = names.formatKey(name);
+        String key = names.formatKey(name + suffix);
         return reader.openFile(key, reader.readIdentity(key));
+    }
+
+    private @Nullable String findSuffix(String name) throws IOException {
+        int nameStart = name.lastIndexOf('/') + 1;
+        String subdirectory = nameStart == 0 ? Disk.ROOT : name.substring(0, nameStart - 1);
+        Map<String, String> listing = listings.getIfPresent(subdirectory);
+        return (listing != null ? listing : readListing(subdirectory)).get(name.substring(nameStart));
+    }
+
+    private Map<String, String> readListing(String subdirectory) throws IOException {
+        List<String> fileNames = names.listFiles(store, subdirectory);
+        Map<String, String> listing = new HashMap<>();
+        fileNames.stream()
+                .map(PartialObject::parseName)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(object -> object.offsets().countValues()))
+                .forEachOrdered(object -> listing.put(object.formatFileName(), object.formatSuffix()));
+        fileNames.forEach(name -> listing.put(name, ""));
+        listings.put(subdirectory, listing);
+        return listing;
     }
 
     @Override

@@ -1,53 +1,74 @@
 package org.nauset.storage.object;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 
 /**
- * After a read without a response, further reads fail at once until a listing succeeds. So only the thread that lists waits for an
- * absent store. Thread-safe.
+ * Keeps readers from waiting for a request that has just failed. A failure concerns only its own range, unless a listing fails too:
+ * then the breaker opens, and every read fails at once until a probe closes it. Thread-safe.
  */
 public final class CircuitBreaker implements ObjectStore {
+    private record RangeStart(String key, long offset) {}
+
+    private static final int MAX_FAILED_RANGE_COUNT = 1024;
+
     private final ObjectStore store;
-    private final LongAdder downloadedBytes = new LongAdder();
+    private final ObjectNames names;
+    private final Cache<RangeStart, IOException> failedRanges = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_FAILED_RANGE_COUNT)
+            .build();
     private volatile @Nullable IOException outage;
 
-    public CircuitBreaker(ObjectStore store) {
+    public CircuitBreaker(ObjectStore store, ObjectNames names) {
         this.store = store;
+        this.names = names;
     }
 
-    public boolean isOpen() {
-        return outage != null;
+    /** Why the breaker is open, or null. */
+    public @Nullable IOException getOutage() {
+        return outage;
     }
 
-    public long getDownloadedBytes() {
-        return downloadedBytes.sum();
+    /** @param cause null closes the breaker */
+    public void setOutage(@Nullable IOException cause) {
+        outage = cause;
+    }
+
+    /** Lets readers request the failed ranges again. */
+    public void clearFailedRanges() {
+        failedRanges.invalidateAll();
     }
 
     @Override
     public Bytes readRange(String key, long offset, int length) throws IOException {
+        RangeStart range = new RangeStart(key, offset);
         IOException cause = outage;
+        cause = cause != null ? cause : failedRanges.getIfPresent(range);
         if (cause != null) {
             throw new IOException(cause.getMessage(), cause);
         }
         try {
-            Bytes content = store.readRange(key, offset, length);
-            downloadedBytes.add(content.getLength());
-            return content;
+            return store.readRange(key, offset, length);
         } catch (ObjectDamageException damage) {
             throw damage;
         } catch (IOException exception) {
-            outage = exception;
+            failedRanges.put(range, exception);
+            try {
+                names.listRoot(store);
+            } catch (IOException listingFailure) {
+                outage = listingFailure;
+            }
             throw exception;
         }
     }
 
-    /** A store that refuses writes may still serve reads. */
     @Override
     public void putObject(String key, long sizeBytes, Bytes md5, Supplier<InputStream> content) throws IOException {
         store.putObject(key, sizeBytes, md5, content);
@@ -55,14 +76,7 @@ public final class CircuitBreaker implements ObjectStore {
 
     @Override
     public List<String> listNames(String prefix) throws IOException {
-        try {
-            List<String> names = store.listNames(prefix);
-            outage = null;
-            return names;
-        } catch (IOException exception) {
-            outage = exception;
-            throw exception;
-        }
+        return store.listNames(prefix);
     }
 
     @Override

@@ -61,8 +61,7 @@ record FrameTable(ContentIdentity identity, List<Frame> frames) {
             // An intact table of a later format is no damage, so that its object is never replaced.
             int version = new ByteReader(body).readInt();
             if (version != FORMAT_VERSION) {
-                throw new IOException(
-                        "object=" + key + " has formatVersion=" + version + "; expected " + FORMAT_VERSION);
+                throw new ObjectConflictException(key, "has formatVersion=" + version + "; expected " + FORMAT_VERSION);
             }
             return ByteReader.decode(body, FrameTable::readBody);
         } catch (MalformedException exception) {

@@ -54,9 +54,9 @@ public final class ObjectEncoder {
         return table.identity();
     }
 
-    /** Returns the object's size. A bucket with Object Lock requires the MD5 digest. */
+    /** A bucket with Object Lock requires the MD5 digest. */
     @SuppressWarnings("deprecation")
-    public long uploadTo(ObjectStore store, String key) throws IOException {
+    public void uploadTo(ObjectStore store, String key) throws IOException {
         Bytes encodedTable = table.encode();
         List<ByteSource> parts = new ArrayList<>(List.of(ByteSource.wrap(encodedTable.toByteArray())));
         long sizeBytes = encodedTable.getLength();
@@ -72,7 +72,6 @@ public final class ObjectEncoder {
                 throw new UncheckedIOException(exception);
             }
         });
-        return sizeBytes;
     }
 
     private ByteSource createFrameSource(int frameIndex) {

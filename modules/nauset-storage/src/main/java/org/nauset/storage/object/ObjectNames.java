@@ -19,10 +19,15 @@ public final class ObjectNames {
         return clusterPrefix + path + SUFFIX;
     }
 
+    /** The names of the cluster's subdirectories. */
+    public List<String> listRoot(ObjectStore store) throws IOException {
+        return store.listNames(clusterPrefix);
+    }
+
     /** Like {@link Disk#listFiles}. */
-    List<String> listFiles(ObjectStore store, String subdirectory) throws IOException {
+    public List<String> listFiles(ObjectStore store, String subdirectory) throws IOException {
         return subdirectory.equals(Disk.ROOT)
-                ? store.listNames(clusterPrefix)
+                ? listRoot(store)
                 : store.listNames(clusterPrefix + subdirectory + "/").stream()
                         .filter(name -> name.endsWith(SUFFIX))
                         .map(name -> name.substring(0, name.length() - SUFFIX.length()))

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
@@ -13,6 +14,7 @@ import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
 import org.nauset.storage.disk.ForwardingDisk;
+import org.nauset.storage.disk.RemoteReadException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.RecordType;
@@ -56,16 +58,18 @@ public final class ReleasedFileDisk extends ForwardingDisk {
             if (!name.endsWith(BLOCKS_SUFFIX)) {
                 throw missingFile;
             }
-            return reader.openFile(names.formatKey(name), readIdentity(name));
+            return reader.openFile(names.formatKey(name), readIdentity(name, RemoteReadException::new));
         }
     }
 
-    /** Reads a released file's whole object, and throws {@link ObjectDamageException} unless it has the recorded content. */
-    public void checkObject(String name) throws IOException {
-        reader.checkContent(names.formatKey(name), readIdentity(name));
+    /** The content that a released file's object must have. */
+    public ContentIdentity readIdentity(String name) throws IOException {
+        return readIdentity(name, UnaryOperator.identity());
     }
 
-    private ContentIdentity readIdentity(String name) throws IOException {
+    /** @param remoteFailureMapper returns what to throw for a failed read of the store */
+    private ContentIdentity readIdentity(String name, UnaryOperator<IOException> remoteFailureMapper)
+            throws IOException {
         String stem = name.substring(0, name.length() - BLOCKS_SUFFIX.length());
         long number = Long.parseLong(stem.substring(stem.lastIndexOf('/') + 1));
         try (RecordFile file =
@@ -76,7 +80,11 @@ public final class ReleasedFileDisk extends ForwardingDisk {
             }
         }
         // The record is damaged. The object's own digests and checksums still apply.
-        return reader.readIdentity(names.formatKey(name));
+        try {
+            return reader.readIdentity(names.formatKey(name));
+        } catch (IOException exception) {
+            throw remoteFailureMapper.apply(exception);
+        }
     }
 
     private static final class UnconfiguredStore implements ObjectStore {

@@ -97,6 +97,16 @@ public final class OfflineDirectory {
         return new OfflineDirectory(files, numbers, List.of(), fileBlockCount);
     }
 
+    /** This directory without the block files that can hold only blocks of heights. */
+    public OfflineDirectory omitFilesWithin(LongRanges heights) {
+        return fileBlockCount == 0
+                ? this
+                : openBlockFiles(
+                        files,
+                        numbers.intersect(LongRanges.from(1).subtract(heights).divideValues(fileBlockCount)),
+                        fileBlockCount);
+    }
+
     public Disk getDisk() {
         return files.getDisk();
     }

@@ -70,9 +70,8 @@ final class ArchiveMiss {
 
     static ApiError createMissingError(BlockArchive archive, String description) {
         if (archive.awaitsObjectListing()) {
-            return ServiceStatus.createUnavailableError(
-                    "this validator cannot tell whether " + description
-                            + " is lost: no peer supplies some blocks, and its archive_url has not answered or lists no block file");
+            return ServiceStatus.createUnavailableError("this validator cannot tell whether " + description
+                    + " is lost: no peer supplies some blocks, and its archive_url does not list them");
         }
         return ServiceStatus.createUnavailableError(
                 archive.hasUnreadableBlocks()

@@ -27,10 +27,14 @@ import org.nauset.storage.object.ObjectStorage;
 public final class ObjectStorages {
     private ObjectStorages() {}
 
-    /** @param paths data and archive directories, and at most one TOML file with archive_url, whose other settings are ignored */
+    /**
+     * @param paths data and archive directories, and at most one TOML file with archive_url. If that file's archive_directory exists,
+     *     its release records tell how far the bucket must reach.
+     */
     public static LogReader openReader(Genesis genesis, List<Path> paths) {
         List<Disk> disks = new ArrayList<>();
         ObjectStorage storage = null;
+        Path archiveDirectory = null;
         for (Path path : paths) {
             if (Files.isRegularFile(path) && path.toString().endsWith(".toml")) {
                 ConfigFile file = ConfigFile.read(path);
@@ -40,11 +44,17 @@ public final class ObjectStorages {
                             "archive_url", config == null ? "is missing" : "names a second object store; expected one");
                 }
                 storage = createStorage(config, genesis);
+                archiveDirectory = file.hasKey("archive_directory") ? file.getPath("archive_directory") : null;
             } else {
                 disks.add(new LocalDisk(path));
             }
         }
-        return LogReader.open(StoreSettings.createDefaults(genesis, 0).withObjectStorage(storage), disks);
+        LogReader reader =
+                LogReader.open(StoreSettings.createDefaults(genesis, 0).withObjectStorage(storage), disks);
+        if (archiveDirectory != null && Files.isReadable(archiveDirectory)) {
+            reader.expectReleasedFiles(new LocalDisk(archiveDirectory));
+        }
+        return reader;
     }
 
     /** Makes no request, and holds no thread while it is idle. */

@@ -56,7 +56,7 @@ import org.nauset.storage.StoreSettings;
 @Setting(
         key = "scrub_bytes_per_second",
         defaultValue = "32 MiB",
-        description = "The rate at which each of the two directories is read to find damage.")
+        description = "The rate at which each of the two directories, and the bucket, is read to find damage.")
 public record StorageConfig(
         Path dataDirectory,
         long retentionBytes,

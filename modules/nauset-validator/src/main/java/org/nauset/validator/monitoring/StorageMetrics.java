@@ -48,11 +48,11 @@ public final class StorageMetrics {
     private static void registerObjects(MetricRegistry metrics, Supplier<HistoryStatus.ObjectStatus> status) {
         metrics.addGauge(
                 "object_store_failing",
-                "1 while the object store is absent or hung, a transfer fails, or an object is damaged.",
+                "1 while the object store is absent or hung, a transfer fails, or an object is missing or damaged.",
                 () -> status.get().problem() == null ? 0 : 1);
         metrics.addGauge(
                 "object_store_lag_files",
-                "Complete block files of the archive that are not uploaded.",
+                "Local block files of the archive that have no intact object.",
                 () -> status.get().lagFileCount());
         metrics.addGauge(
                 "object_store_released_files",

@@ -1,0 +1,171 @@
+package org.nauset.storage.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
+import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.object.CircuitBreaker;
+import org.nauset.storage.object.ObjectDamageException;
+import org.nauset.storage.object.ObjectNames;
+import org.nauset.storage.object.ObjectReadException;
+import org.nauset.storage.object.ObjectStore;
+import org.nauset.storage.object.PartialObject;
+
+/**
+ * Finds out whether the object store works, and what it lists. Every subdirectory is listed after a start, and then one in turn with
+ * each probe, so the requests do not grow with the history. Belongs to the transfer executor.
+ */
+final class BucketProbe {
+    private static final long INTERVAL_MILLIS = 10_000;
+
+    private final HistoryContext context;
+    private final ObjectStore store;
+    private final CircuitBreaker breaker;
+    private final StoreFiles localFiles;
+    private final ObjectInventory inventory;
+    private final ObjectNames names;
+
+    private LongRanges subdirectories = LongRanges.EMPTY;
+    private LongRanges listedSubdirectories = LongRanges.EMPTY;
+    private LongRanges dueSubdirectories = LongRanges.EMPTY;
+    private LongRanges failedSubdirectories = LongRanges.EMPTY;
+    private LongRanges failedNumbers = LongRanges.EMPTY;
+    private long relistedSubdirectory = LongRanges.NONE;
+    private long probeMillis = Long.MIN_VALUE;
+    private boolean hasReadOutage;
+    private volatile @Nullable String listingFailure;
+
+    BucketProbe(
+            HistoryContext context,
+            ObjectStore store,
+            CircuitBreaker breaker,
+            StoreFiles localFiles,
+            ObjectInventory inventory) {
+        this.context = context;
+        this.store = store;
+        this.breaker = breaker;
+        this.localFiles = localFiles;
+        this.inventory = inventory;
+        names = new ObjectNames(context.settings.genesis());
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    String findProblem() {
+        IOException outage = breaker.getOutage();
+        return outage != null ? outage.getMessage() : listingFailure;
+    }
+
+    /** The files of which it is unknown whether they have an object. */
+    LongRanges getUnlistedNumbers() {
+        return ObjectInventory.expandSubdirectories(subdirectories.subtract(listedSubdirectories));
+    }
+
+    /** The files whose object has failed a probe since the last call. */
+    LongRanges takeFailedNumbers() {
+        LongRanges numbers = failedNumbers;
+        failedNumbers = LongRanges.EMPTY;
+        return numbers;
+    }
+
+    /**
+     * Returns true if further listings are due.
+     *
+     * @throws IOException if the store does not list its root
+     */
+    boolean runStep() throws IOException {
+        if (context.nowMillis >= probeMillis || (breaker.getOutage() != null && !hasReadOutage)) {
+            probeStore();
+            breaker.clearFailedRanges();
+            probeMillis = context.nowMillis + INTERVAL_MILLIS;
+            relistedSubdirectory =
+                    Math.max(subdirectories.findNext(relistedSubdirectory + 1), subdirectories.getFirst());
+            dueSubdirectories = subdirectories.subtract(
+                    listedSubdirectories.subtract(failedSubdirectories).subtract(LongRanges.of(relistedSubdirectory)));
+        }
+        if (!dueSubdirectories.isEmpty()) {
+            listSubdirectory(dueSubdirectories.getLast());
+        }
+        return !dueSubdirectories.isEmpty();
+    }
+
+    /**
+     * Opens or closes the breaker. Returns true if the store serves reads, so that a failed read was caused by its object.
+     *
+     * @throws IOException if the store does not list its root
+     */
+    boolean probeStore() throws IOException {
+        hasReadOutage = false;
+        LongRanges previousSubdirectories = subdirectories;
+        try {
+            subdirectories = FileListing.parseNames(names.listRoot(store)).subdirectories();
+        } catch (IOException exception) {
+            breaker.setOutage(exception);
+            throw exception;
+        }
+        listedSubdirectories = listedSubdirectories.intersect(subdirectories);
+        dueSubdirectories = dueSubdirectories.unite(subdirectories.subtract(previousSubdirectories));
+        inventory.recordListing(
+                inventory.findUsedSubdirectories().subtract(subdirectories), LongRanges.EMPTY, List.of());
+        IOException outage = probeReads();
+        hasReadOutage = outage != null;
+        breaker.setOutage(outage);
+        return !hasReadOutage;
+    }
+
+    /** A store may list its objects although it has lost their content. Returns null if it answers for any of three. */
+    private @Nullable IOException probeReads() throws IOException {
+        LongRanges numbers = inventory.getObjectNumbers().subtract(inventory.getDamagedNumbers());
+        if (numbers.isEmpty() || readFirstByte(FileKind.BLOCKS, numbers.getFirst()) == null) {
+            return null;
+        }
+        return readFirstByte(FileKind.BLOCKS, numbers.getLast()) == null
+                ? null
+                : readFirstByte(FileKind.INDEX, numbers.getLast());
+    }
+
+    private @Nullable ObjectReadException readFirstByte(FileKind kind, long number) throws IOException {
+        try {
+            store.readRange(names.formatKey(localFiles.formatPath(kind, number)), 0, 1);
+            return null;
+        } catch (ObjectDamageException | ObjectReadException exception) {
+            failedNumbers = failedNumbers.unite(LongRanges.of(number));
+            return exception instanceof ObjectReadException failure ? failure : null;
+        }
+    }
+
+    private void listSubdirectory(long subdirectory) throws IOException {
+        LongRanges listed = LongRanges.of(subdirectory);
+        dueSubdirectories = dueSubdirectories.subtract(listed);
+        inventory.refreshSubdirectory(subdirectory);
+        List<String> fileNames;
+        try {
+            fileNames = names.listFiles(store, FileListing.formatSubdirectory(subdirectory));
+        } catch (IOException exception) {
+            if (failedSubdirectories.isEmpty()) {
+                listingFailure = "cannot list subdirectory=" + subdirectory + ": " + exception.getMessage();
+            }
+            failedSubdirectories = failedSubdirectories.unite(listed);
+            probeStore();
+            return;
+        }
+        LongRanges ownNumbers = ObjectInventory.expandSubdirectories(listed);
+        inventory.recordListing(
+                listed,
+                FileListing.parseNames(fileNames).getNumbers(FileKind.BLOCKS).intersect(ownNumbers),
+                fileNames.stream()
+                        .map(PartialObject::parseName)
+                        .filter(Objects::nonNull)
+                        .filter(object -> ownNumbers.contains(object.number()))
+                        .toList());
+        listedSubdirectories = listedSubdirectories.unite(listed);
+        failedSubdirectories = failedSubdirectories.subtract(listed).intersect(subdirectories);
+        if (failedSubdirectories.isEmpty()) {
+            listingFailure = null;
+        }
+    }
+}

@@ -1,0 +1,297 @@
+package org.nauset.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.collection.LongRanges;
+import org.nauset.storage.MemoryObjectStore.Fault;
+import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.history.ArchiveImport;
+
+/** A validator claims only the objects that it can read, and the failure of one object stays with it. */
+class ObjectFailureTest extends ObjectStorageTestBase {
+    private static final long PROBE_MILLIS = 11_000;
+
+    @ParameterizedTest
+    @EnumSource(names = {"ABSENT", "FAILS_READS", "EMPTY"})
+    void claimsNoBlockOfALostStoreThatNobodyReads(Fault fault) {
+        releaseHistory();
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 305));
+        long firstLocalHeight = 10 * getObjectStatus().releasedFileCount();
+
+        objectStore.fault = fault;
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(firstLocalHeight, 305));
+        assertThat(getObjectStatus().problem()).isNotNull();
+        assertNothingIsPruned();
+
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 305));
+        assertThat(getObjectStatus().problem()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"no setting", "hung store"})
+    void claimsNoReleasedBlockBeforeAListing(String cause) {
+        releaseHistory();
+        long firstLocalHeight = 10 * getObjectStatus().releasedFileCount();
+
+        heldTransfers = new ArrayList<>();
+        openStore(cause.equals("no setting") ? initializeArchive(1) : initializeObjects(1));
+        fixture.advanceTime(200);
+
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(firstLocalHeight, 305));
+    }
+
+    @Test
+    void listingFindsDeletedObjects() {
+        releaseHistory();
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        // The reader's cache now has this object.
+        fixture.assertStored(40, 49);
+        List.of(4, 5, 9).forEach(number -> objectStore.objects.remove(objectStore.findKey(number, ".blocks")));
+
+        fixture.advanceTime(PROBE_MILLIS);
+
+        LongRanges lostHeights = LongRanges.of(40, 59).unite(LongRanges.of(90, 99));
+        assertThat(fixture.getArchive().getStoredHeights())
+                .isEqualTo(LongRanges.of(1, 305).subtract(lostHeights));
+        assertThat(fixture.backfillGaps()).isEqualTo(lostHeights);
+        assertRebuilt(originals);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, StoreSettings.UNLIMITED_RETENTION})
+    void scrubPassFindsEveryDamagedObject(long retentionBytes) {
+        openStore(initializeObjects(retentionBytes));
+        fixture.runRounds(1, 305);
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        for (int number : List.of(3, 7, 11)) {
+            objectStore.objects.compute(
+                    objectStore.findKey(number, ".blocks"), (_, content) -> Arrays.copyOf(content, content.length / 2));
+        }
+
+        for (int stepCount = 0; getArchiveStatus().integrity().scrubPassCount() == 0; stepCount++) {
+            assertThat(stepCount).isLessThan(1000);
+            fixture.advanceTime(100);
+        }
+
+        assertThat(fixture.backfillGaps().countValues()).isEqualTo(retentionBytes == 1 ? 30 : 0);
+        assertRebuilt(originals);
+    }
+
+    @Test
+    void scrubCompletesNoPassWithoutTheStore() {
+        releaseHistory();
+        objectStore.fault = Fault.ABSENT;
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(getArchiveStatus().integrity().scrubPassCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void unreadableObjectIsRebuiltAndBlocksNoOther(int number) {
+        releaseHistory();
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        objectStore.unreadableKeys.add(objectStore.findKey(number, ".blocks"));
+
+        for (long height = 30; height < 150; height++) {
+            assertThat(fixture.getArchive().readBlock(10 * number + 5)).isNull();
+            fixture.assertStored(height, height);
+            fixture.advanceTime(200);
+        }
+
+        LongRanges lostHeights = LongRanges.of(Math.max(1, 10 * number), 10 * number + 9);
+        assertThat(fixture.getArchive().getStoredHeights())
+                .isEqualTo(LongRanges.of(1, 305).subtract(lostHeights));
+        assertThat(fixture.backfillGaps()).isEqualTo(lostHeights);
+        assertRebuilt(originals);
+        assertThat(objectStore.unreadableKeys).isEmpty();
+    }
+
+    @Test
+    void unreadableObjectOfALocalFileIsReplaced() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 25);
+        objectStore.unreadableKeys.add(objectStore.findKey(1, ".blocks"));
+
+        fixture.runRounds(26, 305);
+        fixture.advanceTime(PROBE_MILLIS);
+
+        assertThat(objectStore.unreadableKeys).isEmpty();
+        assertThat(archiveDisk.directory.resolve("00000000/000000000001.blocks"))
+                .doesNotExist();
+    }
+
+    @Test
+    void savesThePartOfALostObjectThatPeersHave() {
+        releaseHistory();
+        objectStore.objects.remove(objectStore.findKey(2, ".blocks"));
+        fixture.advanceTime(PROBE_MILLIS);
+
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(20, 24));
+        LongRanges.of(25, 29)
+                .forEach(height -> fixture.getStore().storeBackfilledBlock(fixture.ledger.getBlock(height)));
+        fixture.advanceTime(PROBE_MILLIS);
+
+        fixture.assertStored(25, 305);
+        assertNothingIsPruned();
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertThat(openReader().readStoredHeights())
+                .isEqualTo(LongRanges.of(1, 19).unite(LongRanges.of(25, 299)));
+    }
+
+    @Test
+    void importOverADamagedObjectIsUploaded() throws IOException {
+        releaseHistory();
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        TestDisk copyDisk = createDisk("copy");
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, copyDisk);
+        LogStore.initializeArchive(copySettings);
+        new ArchiveImport(copySettings, openReader(), _ -> true).importFile(2);
+        objectStore.unreadableKeys.add(objectStore.findKey(2, ".blocks"));
+        assertThat(fixture.getArchive().readBlock(25)).isNull();
+        fixture.advanceTime(1000);
+
+        new ArchiveImport(initializeObjects(1), LogReader.open(TestStore.SETTINGS, List.of(copyDisk)), _ -> true)
+                .importFile(2);
+
+        assertRebuilt(originals);
+        assertThat(objectStore.unreadableKeys).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damagedIndexOfAnUnreadableObjectAffectsOnlyItsFile(boolean hasSetting) throws IOException {
+        releaseHistory();
+        objectStore.unreadableKeys.add(objectStore.findKey(0, ".blocks"));
+        Files.write(archiveDisk.directory.resolve("00000000/000000000000.index"), new byte[0]);
+        for (String name : archiveDisk.listNames(".summary")) {
+            Files.delete(archiveDisk.directory.resolve(name));
+        }
+
+        openStore(hasSetting ? initializeObjects(1) : initializeArchive(1));
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 9));
+        fixture.runRounds(306, 505);
+
+        assertThat(getArchiveStatus().problem()).isNull();
+        assertThat(fixture.getArchive().getLogHeights().getFirst()).isGreaterThan(305);
+        assertNothingIsPruned();
+
+        objectStore.unreadableKeys.clear();
+        openStore(initializeObjects(1));
+        fixture.advanceTime(PROBE_MILLIS);
+        fixture.assertStored(1, 505);
+    }
+
+    @Test
+    void bucketThatHidesOldObjectsPrunesAndOverwritesNothing() {
+        releaseHistory();
+        Map<String, byte[]> hiddenObjects = new TreeMap<>(objectStore.objects);
+        objectStore.objects.clear();
+        archiveDisk = createDisk("new-archive");
+        replaceDataDisk(initializeObjects(1), 300);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(1, 294).unite(LongRanges.of(300)));
+        LongRanges.of(295, 299)
+                .forEach(height -> fixture.getStore().storeBackfilledBlock(fixture.ledger.getBlock(height)));
+        fixture.runRounds(301, 355);
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertNothingIsPruned();
+        assertThat(fixture.getArchive().awaitsObjectListing()).isTrue();
+        assertThat(objectStore.objects)
+                .isNotEmpty()
+                .doesNotContainKeys(hiddenObjects.keySet().toArray(String[]::new));
+
+        objectStore.objects.putAll(hiddenObjects);
+        fixture.advanceTime(PROBE_MILLIS);
+        fixture.assertStored(1, 299);
+    }
+
+    @Test
+    void bucketRestoresTheFilesAtTheEndsOfGaps() {
+        objectStore.isWriteOnce = true;
+        openStore(initializeObjects(1).withArchiveFirstHeight(13));
+        fixture.runRounds(1, 44);
+        fixture.installSnapshot(57);
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(45, 57));
+        fixture.runRounds(58, 305);
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(getObjectStatus().lagFileCount()).isZero();
+        LongRanges heights = LongRanges.of(13, 44).unite(LongRanges.of(58, 299));
+        assertThat(openReader().readStoredHeights()).isEqualTo(heights);
+
+        archiveDisk = createDisk("new-archive");
+        int putCount = objectStore.putCount;
+        openStore(initializeObjects(1).withArchiveFirstHeight(13));
+        fixture.advanceTime(PROBE_MILLIS);
+        heights.forEach(height -> fixture.assertStored(height, height));
+        assertThat(objectStore.putCount).isEqualTo(putCount);
+
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(45, 57));
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(getObjectStatus().problem()).isNull();
+        assertThat(openReader().readStoredHeights()).isEqualTo(LongRanges.of(13, 299));
+    }
+
+    @Test
+    void completesAFailedUploadInAWriteOnceBucket() {
+        objectStore.isWriteOnce = true;
+        objectStore.refusedSuffix = "01.blocks.zst";
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 35);
+        assertThat(getObjectStatus().problem()).contains("status=503");
+
+        objectStore.refusedSuffix = null;
+        fixture.advanceTime(PROBE_MILLIS);
+
+        assertThat(getObjectStatus().problem()).isNull();
+        assertReadableOffline(openReader(), 29);
+    }
+
+    @Test
+    void releasesNothingWhileRelease030AcceptsTheArchive() throws IOException {
+        objectStore.fault = Fault.ABSENT;
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        // The marker of an archive without a block of protocol version 4.
+        StoreFiles files = StoreFiles.createForBlockFiles(archiveDisk, TestStore.SETTINGS);
+        files.publishFile(files.createBuilder(FileKind.ARCHIVE_MARKER, 0));
+        objectStore.fault = Fault.NONE;
+        fixture.advanceTime(PROBE_MILLIS);
+
+        assertThat(archiveDisk.listNames(".released")).isEmpty();
+        assertThat(files.hasOutdatedArchiveMarker()).isTrue();
+        assertReadableOffline(openReader(), 299);
+
+        fixture.runRounds(306, 315);
+        assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(15);
+    }
+
+    private void releaseHistory() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        assertThat(getObjectStatus().releasedFileCount()).isGreaterThan(15);
+    }
+
+    private void assertRebuilt(Map<String, byte[]> originals) {
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(objectStore.objects).containsExactlyEntriesOf(originals);
+        assertThat(getObjectStatus().problem()).isNull();
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 305));
+        fixture.assertStored(1, 305);
+    }
+}

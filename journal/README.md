@@ -125,6 +125,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 |---|---|---|
 | [durable-gateway](durable-gateway.md) | The first journal and its cancellation fence | Mostly replaced by [gateway-sessions](gateway-sessions.md) and [gateway-journal-format-3](gateway-journal-format-3.md) |
 | [gateway-sessions](gateway-sessions.md) | Sessions in the ledger, and their model | Current |
+| [gateway-journal-format-4](gateway-journal-format-4.md) | Rows that know which entries precede them, and pruned ranges that are requested again |
 | [session-channel](session-channel.md) | The gateway's access to the cluster | Current |
 | [gateway-journal-format-3](gateway-journal-format-3.md) | A journal that checks every read | Current |
 | [gateway-journal-rate](gateway-journal-rate.md) | The rate of the journal | Current |

@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +73,7 @@ class GatewayProcessTest {
         for (String method : List.of("PUT", "GET", "DELETE")) {
             assertThat(gateway.sendRequest(method, "a:1", "pay 1", 200)).isEqualTo(reply);
         }
+        checkGivingUp();
         checkEncodedBodies();
         checkBadRequests();
         assertThat(runCommand("export", "--config=" + layout.directory().resolve("reader.toml"))
@@ -78,6 +81,26 @@ class GatewayProcessTest {
                         .parseLines())
                 .filteredOn(entry -> entry.get("kind").asText().equals("instruction"))
                 .hasSize(1);
+    }
+
+    /** Runs the manual's procedure. The count of the order's instructions shows that it pays nothing. */
+    private void checkGivingUp() throws Exception {
+        Matcher procedure = Pattern.compile(
+                        "repeat its `PUT` with the further parameters\\s+`([^`]+)`[^.]+then send `DELETE`")
+                .matcher(Files.readString(Path.of("../../docs/http-gateway.md")));
+        assertThat(procedure.find()).isTrue();
+        String query = "?" + procedure.group(1);
+
+        gateway.sendRequest("GET", "abandoned", "", 404);
+        gateway.sendRequest("PUT", "abandoned" + query, "pay 3", 202);
+        JsonNode reply = gateway.sendRequest("DELETE", "abandoned", "", 200);
+        assertThat(reply.get("status").asText()).isIn("expired", "cancelled");
+        // The request that was in transit.
+        assertThat(gateway.sendRequest("PUT", "abandoned", "pay 3", 200)).isEqualTo(reply);
+
+        gateway.sendRequest("PUT", "a:1" + query, "pay 1", 200);
+        assertThat(gateway.sendRequest("DELETE", "a:1", "", 200).get("status").asText())
+                .isEqualTo("final");
     }
 
     private void configureExportedSecret() throws Exception {

@@ -166,7 +166,14 @@ final class PaymentChecker {
             }
             case AmbiguousKeyException _ -> {
                 answer = "ambiguous";
-                isTrue = mayHideEntries && (mayLackRows || causes.contains(Cause.CLOCK_STEP) || revocation != null);
+                // A journal that has lost an outcome cannot know when its retention began.
+                boolean mayBeExpired = mayLackRows
+                        && call.kind() == Request.Kind.SUBMIT
+                        && !listEntries(call.key()).isEmpty()
+                        && getBlockMillis(listEntries(call.key()).getFirst().receipt()) + keyRetention.toMillis()
+                                < getNewestBlockMillis();
+                isTrue = mayBeExpired
+                        || (mayHideEntries && (mayLackRows || causes.contains(Cause.CLOCK_STEP) || revocation != null));
             }
             case ClientException error
             when error.getCode() == ErrorCode.PRUNED -> {

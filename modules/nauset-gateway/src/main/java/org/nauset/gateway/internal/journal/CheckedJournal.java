@@ -1,5 +1,6 @@
 package org.nauset.gateway.internal.journal;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.migration.EarlierEntries;
@@ -54,6 +55,7 @@ final class CheckedJournal implements HeldJournal {
     public List<PendingRow> readPendingRows() {
         return pendingRows.listRows().stream()
                 .map(RowEncoding::decodePendingRow)
+                .sorted(Comparator.comparingLong(PendingRow::sequence))
                 .toList();
     }
 
@@ -66,7 +68,8 @@ final class CheckedJournal implements HeldJournal {
 
     @Override
     public void putPendingRows(List<PendingRow> rows) {
-        rows.forEach(row -> pendingRows.putRow(row.getKeyDigest(), row.sequence(), RowEncoding.encodePendingRow(row)));
+        rows.forEach(row -> pendingRows.putRow(
+                row.getKeyDigest(), RowEncoding.encodeSortValue(row), RowEncoding.encodePendingRow(row)));
     }
 
     @Override
@@ -104,7 +107,8 @@ final class CheckedJournal implements HeldJournal {
                         nextState, pendingRows.getTotals(), outcomes.getTotals(), openSequences.getTotals(), migration)
                 .toBytes();
         if (!header.equals(committedHeader) || store.hasChanges()) {
-            JournalState.UnknownEntries unattributed = nextState.unattributedEntries();
+            JournalState.UnknownEntries unattributed =
+                    JournalState.findNewestEntries(nextState.unattributedEntries(), nextState.prunedRanges());
             store.commitChanges(new RowStore.Header(
                     checker.addChecksum(header), unattributed == null ? 0 : unattributed.endMillis()));
         } else {

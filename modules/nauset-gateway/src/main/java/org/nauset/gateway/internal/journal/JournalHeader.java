@@ -1,7 +1,13 @@
 package org.nauset.gateway.internal.journal;
 
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.migration.MigrationState;
 import org.nauset.gateway.internal.port.JournalState;
+import org.nauset.gateway.internal.port.JournalState.PrunedRange;
 import org.nauset.gateway.internal.port.JournalState.UnknownEntries;
 import org.nauset.gateway.internal.store.StoredValues;
 import org.nauset.gateway.internal.store.Totals;
@@ -9,7 +15,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
-/** What each commit stores besides the rows. A stored format. */
+/** What each commit stores besides the rows. A stored format, which in format 3 ends after migration. */
 record JournalHeader(
         JournalState state,
         Totals pendingTotals,
@@ -29,8 +35,28 @@ record JournalHeader(
                 reader.readOptional(JournalHeader::readEntries),
                 reader.readOptional(JournalHeader::readEntries),
                 reader.readOptional(StoredValues::readReceipt));
+        Totals pendingTotals = Totals.read(reader);
+        Totals outcomeTotals = Totals.read(reader);
+        Totals openSequenceTotals = Totals.read(reader);
+        MigrationState migration = MigrationState.read(reader);
+        boolean isFormat3 = reader.getRemainingBytes() == 0;
+        LongSupplier endOrdinalReader = isFormat3 ? state::nextOrdinal : reader::readLong;
         return new JournalHeader(
-                state, Totals.read(reader), Totals.read(reader), Totals.read(reader), MigrationState.read(reader));
+                new JournalState(
+                        state.nextOrdinal(),
+                        state.sessionNumber(),
+                        state.nextSequence(),
+                        addEndOrdinal(state.skippedEntries(), endOrdinalReader),
+                        addEndOrdinal(state.unattributedEntries(), endOrdinalReader),
+                        isFormat3
+                                ? List.of()
+                                : reader.readList(
+                                        "pruned_ranges", JournalState.MAX_PRUNED_RANGE_COUNT, JournalHeader::readRange),
+                        state.revocation()),
+                pendingTotals,
+                outcomeTotals,
+                openSequenceTotals,
+                migration);
     }
 
     Bytes toBytes() {
@@ -45,7 +71,29 @@ record JournalHeader(
         outcomeTotals.write(writer);
         openSequenceTotals.write(writer);
         migration.write(writer);
-        return writer.toBytes();
+        Stream.of(state.skippedEntries(), state.unattributedEntries())
+                .filter(Objects::nonNull)
+                .forEach(entries -> writer.writeLong(entries.endOrdinal()));
+        return writer.writeList(state.prunedRanges(), JournalHeader::writeRange).toBytes();
+    }
+
+    private static @Nullable UnknownEntries addEndOrdinal(
+            @Nullable UnknownEntries entries, LongSupplier endOrdinalReader) {
+        return entries == null
+                ? null
+                : new UnknownEntries(entries.ordinal(), endOrdinalReader.getAsLong(), entries.endMillis());
+    }
+
+    private static PrunedRange readRange(ByteReader reader) {
+        return new PrunedRange(
+                new UnknownEntries(reader.readLong(), reader.readLong(), reader.readLong()), reader.readLong());
+    }
+
+    private static void writeRange(PrunedRange range, ByteWriter writer) {
+        writer.writeLong(range.entries().ordinal())
+                .writeLong(range.entries().endOrdinal())
+                .writeLong(range.entries().endMillis())
+                .writeLong(range.recordedMillis());
     }
 
     private static UnknownEntries readEntries(ByteReader reader) {

@@ -6,6 +6,7 @@ import org.nauset.gateway.internal.migration.EarlierEntries;
 import org.nauset.gateway.internal.migration.OldOutcomes;
 import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.gateway.internal.port.JournalState;
+import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.store.CachedTable;
 import org.nauset.gateway.internal.store.IntegrityChecker;
 import org.nauset.gateway.internal.store.RowStore;
@@ -82,14 +83,35 @@ final class JournalLoader {
                 || !tables.hasRecordedReceipts(header)) {
             LOGGER.warn("The journal has lost rows, so it is rebuilt from the receipts");
             header.migration().forgetReceipts();
-            state = new JournalState(context.firstOrdinal(), 0, 0, null, state.unattributedEntries(), null);
+            state = new JournalState(
+                    context.firstOrdinal(), 0, 0, null, state.unattributedEntries(), state.prunedRanges(), null);
         } else if (!tables.hasPendingRows(header)) {
             LOGGER.warn(
                     "The journal has lost pending keys, which are unknown until their receipts or their retries arrive");
             // It no longer knows the key of every number that its session has signed.
             state = new JournalState(
-                    state.nextOrdinal(), 0, 0, state.skippedEntries(), state.unattributedEntries(), state.revocation());
+                    state.nextOrdinal(),
+                    0,
+                    0,
+                    state.skippedEntries(),
+                    state.unattributedEntries(),
+                    state.prunedRanges(),
+                    state.revocation());
         }
-        return new CheckedJournal(store, checker, tables, state, header.migration(), earlierEntries);
+        CheckedJournal journal = new CheckedJournal(store, checker, tables, state, header.migration(), earlierEntries);
+        if (isPendingSetKnown && header.state().sessionNumber() != 0) {
+            addMinOrdinals(journal, header.state());
+        }
+        return journal;
+    }
+
+    /** Rows of format 3 lack that ordinal. Once a session has numbered them, no receipt that committedState has recorded is theirs. */
+    private static void addMinOrdinals(CheckedJournal journal, JournalState committedState) {
+        JournalState.UnknownEntries skipped = committedState.skippedEntries();
+        long minOrdinal = skipped == null ? committedState.nextOrdinal() : skipped.ordinal();
+        journal.putPendingRows(journal.readPendingRows().stream()
+                .filter(row -> row.minOrdinal() == PendingRow.UNKNOWN_ORDINAL)
+                .map(row -> row.withMinOrdinal(minOrdinal))
+                .toList());
     }
 }

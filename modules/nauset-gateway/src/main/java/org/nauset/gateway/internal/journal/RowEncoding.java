@@ -11,9 +11,14 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 
-/** The content of pending rows and outcomes. A stored format. */
+/** The content of pending rows and outcomes. A stored format. Format 3 lacks the fields that follow the last flag of each. */
 final class RowEncoding {
     private RowEncoding() {}
+
+    /** The sort value holds the cancel request, so that a cancellation writes no payload. */
+    static long encodeSortValue(PendingRow row) {
+        return row.isCancelRequested() ? ~row.sequence() : row.sequence();
+    }
 
     static Bytes encodePendingRow(PendingRow row) {
         return new ByteWriter(ByteWriter.DEFAULT_CAPACITY_BYTES + row.payload().getLength())
@@ -22,7 +27,9 @@ final class RowEncoding {
                 .writeBytes(row.payload())
                 .writeLong(StoredValues.encodeDeadline(row.deadline()))
                 .writeFixedBytes(row.addressing().getEncoded())
-                .writeBoolean(row.isCancelRequested())
+                // The cancel request of format 3.
+                .writeBoolean(false)
+                .writeLong(row.minOrdinal())
                 .toBytes();
     }
 
@@ -32,33 +39,48 @@ final class RowEncoding {
                 reader -> new PendingRow(
                         StoredValues.readIdempotencyKey(reader),
                         readRequestDigest(reader),
-                        row.sortValue(),
+                        row.sortValue() < 0 ? ~row.sortValue() : row.sortValue(),
                         reader.readBytes(),
                         StoredValues.decodeDeadline(reader.readLong()),
                         Attributes.readForEntry(reader, EntryKind.INSTRUCTION),
-                        reader.readBoolean()));
+                        reader.readBoolean() || row.sortValue() < 0,
+                        reader.getRemainingBytes() == 0 ? PendingRow.UNKNOWN_ORDINAL : reader.readLong()));
     }
 
     static Bytes encodeOutcome(OutcomeRow row) {
-        return new ByteWriter()
+        ByteWriter writer = new ByteWriter()
                 .writeFixedBytes(row.requestDigest().encoded())
                 .writeLong(row.sequence())
                 .writeLong(StoredValues.encodeDeadline(row.deadline()))
                 .writeOptional(row.receipt(), StoredValues::writeReceipt)
-                .writeBoolean(row.isRecovered())
-                .toBytes();
+                .writeBoolean(row.isRecovered());
+        if (row.receipt() == null) {
+            writer.writeLong(row.minOrdinal()).writeBoolean(row.mayRepeat());
+        }
+        return writer.toBytes();
     }
 
     static OutcomeRow decodeOutcome(StoredRow row) {
-        return ByteReader.decode(
-                row.content(),
-                reader -> new OutcomeRow(
-                        readRequestDigest(reader),
-                        reader.readLong(),
-                        StoredValues.decodeDeadline(reader.readLong()),
-                        reader.readOptional(StoredValues::readReceipt),
-                        reader.readBoolean(),
-                        row.sortValue()));
+        return ByteReader.decode(row.content(), reader -> {
+            OutcomeRow outcome = new OutcomeRow(
+                    readRequestDigest(reader),
+                    reader.readLong(),
+                    StoredValues.decodeDeadline(reader.readLong()),
+                    reader.readOptional(StoredValues::readReceipt),
+                    reader.readBoolean(),
+                    row.sortValue());
+            return reader.getRemainingBytes() == 0
+                    ? outcome
+                    : new OutcomeRow(
+                            outcome.requestDigest(),
+                            outcome.sequence(),
+                            outcome.deadline(),
+                            null,
+                            outcome.isRecovered(),
+                            outcome.decidedMillis(),
+                            reader.readLong(),
+                            reader.readBoolean());
+        });
     }
 
     private static RequestDigest readRequestDigest(ByteReader reader) {

@@ -107,7 +107,7 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
             throw new JournalException("the journal's tables have disappeared; restore them, or restart this"
                     + " instance to begin with an empty journal");
         }
-        boolean isOld = hasTables && open.schema().readFormatVersion() < SqlSchema.FORMAT_VERSION;
+        boolean isOld = hasTables && open.schema().readFormatVersion() < SqlSchema.FIRST_CHECKED_FORMAT_VERSION;
         // An SQLite transaction that has read cannot wait for another writer.
         open.statements().commitTransaction();
         OldOutcomes oldOutcomes =
@@ -147,13 +147,7 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
         open.statements().commitTransaction();
         HeldJournal journal = loader.loadJournal(open.store(), open.store().readHeader(), oldOutcomes);
         JournalState state = journal.getState();
-        journal.commitChanges(new JournalState(
-                state.nextOrdinal(),
-                state.sessionNumber(),
-                state.nextSequence(),
-                state.skippedEntries(),
-                isRefusalOverridden ? null : state.unattributedEntries(),
-                state.revocation()));
+        journal.commitChanges(isRefusalOverridden ? state.withoutLostKeys() : state);
         return journal;
     }
 }

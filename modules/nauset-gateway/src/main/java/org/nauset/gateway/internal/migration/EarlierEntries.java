@@ -1,6 +1,5 @@
 package org.nauset.gateway.internal.migration;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords;
 import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.gateway.internal.port.OutcomeRow;
 import org.nauset.gateway.internal.store.CachedTable;
 import org.nauset.gateway.internal.store.OutcomeTable;
 import org.nauset.gateway.internal.store.StoredRow;
@@ -25,10 +25,8 @@ import org.nauset.protocol.encoding.Digest;
  * pending rows, and by tags. For one thread.
  */
 public final class EarlierEntries implements EarlierRecords {
-    /** A block's time can precede its finality by a whole outage. */
-    private static final Duration MAX_OUTAGE = Duration.ofDays(7);
-
     private final Digest gatewayId;
+    private final VerifiedHistory history;
     private final MigrationState state;
     private final CachedTable openSequences;
     private final Orphans orphans;
@@ -47,6 +45,7 @@ public final class EarlierEntries implements EarlierRecords {
             CachedTable openSequences,
             @Nullable OldOutcomes oldOutcomes) {
         this.gatewayId = gatewayId;
+        this.history = history;
         this.state = state;
         this.openSequences = openSequences;
         this.oldOutcomes = oldOutcomes;
@@ -75,6 +74,7 @@ public final class EarlierEntries implements EarlierRecords {
         StoredRow bindingRow = openSequences.removeRow(RowKeys.computeBindingKey(leaf.sequence()));
         KeyBinding binding = bindingRow == null ? null : ByteReader.decode(bindingRow.content(), KeyBinding::read);
         long decidedMillis = Math.max(nowMillis, blockMillis);
+
         boolean isForeign = true;
         if (binding != null && binding.matchesReceipt(receipt, tagDigests, gatewayId)) {
             isForeign = false;
@@ -93,7 +93,7 @@ public final class EarlierEntries implements EarlierRecords {
         boolean isUnattributed = unattributedEntries.recordReceipt(receipt, isForeign, !tagDigests.isEmpty());
         state.hasUnattributedEntry |= isUnattributed;
         return isUnattributed
-                ? OptionalLong.of(Math.max(blockMillis, Math.min(nowMillis, blockMillis + MAX_OUTAGE.toMillis())))
+                ? OptionalLong.of(OutcomeRow.computeFinalMillis(receipt, nowMillis))
                 : OptionalLong.empty();
     }
 
@@ -120,23 +120,32 @@ public final class EarlierEntries implements EarlierRecords {
     }
 
     @Override
-    public Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException {
-        Map<String, Decided> outcomes = oldOutcomes == null || state.oldOutcomeTotals == null
+    public boolean mayHaveEntries() {
+        return !history.hasStartedWithSessions();
+    }
+
+    @Override
+    public Map<String, Match> findMatches(List<Query> queries, long retentionStartMillis) throws JournalException {
+        Map<String, Decided> outcomes = oldOutcomes == null
+                        || state.oldOutcomeTotals == null
+                        || state.oldOutcomeEndMillis < retentionStartMillis
                 ? Map.of()
-                : oldOutcomes.findOutcomes(queries.stream().map(Query::key).toList());
+                : oldOutcomes.findOutcomes(queries.stream().map(Query::key).toList(), retentionStartMillis);
         Map<String, Match> matches = new HashMap<>(outcomes);
         // Only an entry that names the key, as after its reuse, replaces an old outcome. An equal payload may be
         // another key's.
-        orphans.findMatches(queries.stream()
-                        .map(query -> outcomes.containsKey(query.key()) ? new Query(query.key(), null) : query)
-                        .toList())
+        orphans.findMatches(
+                        queries.stream()
+                                .map(query -> outcomes.containsKey(query.key()) ? new Query(query.key(), null) : query)
+                                .toList(),
+                        retentionStartMillis)
                 .forEach((key, match) -> {
                     Decided outcome = outcomes.get(key);
                     if (outcome == null || (match instanceof Decided orphan && replacesOutcome(orphan, outcome))) {
                         matches.put(key, match);
                     }
                 });
-        unconfirmedKeys.findMatches(queries).forEach(matches::putIfAbsent);
+        unconfirmedKeys.findMatches(queries, retentionStartMillis).forEach(matches::putIfAbsent);
         return matches;
     }
 

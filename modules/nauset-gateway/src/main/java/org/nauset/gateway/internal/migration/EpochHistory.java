@@ -27,6 +27,13 @@ public record EpochHistory(Supplier<EpochChain> chainSupplier, ReceiptVerifier v
     }
 
     @Override
+    public boolean hasStartedWithSessions() {
+        return chainSupplier.get().getEpochs().stream()
+                .anyMatch(epoch -> epoch.committee().epoch() == 0
+                        && epoch.committee().getRules().hasSessions());
+    }
+
+    @Override
     public boolean isValidReceipt(Receipt receipt) {
         try {
             verifier.verifyReceipt(receipt);

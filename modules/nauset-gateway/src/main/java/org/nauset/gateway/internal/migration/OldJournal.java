@@ -81,7 +81,7 @@ public final class OldJournal {
     }
 
     /**
-     * Returns the counters of format 3. An unfinished fence is abandoned, because protocol version 4 skips every earlier envelope.
+     * Returns the counters of the current format. An unfinished fence is abandoned, because protocol version 4 skips every earlier envelope.
      *
      * @param target that of an empty journal
      */
@@ -109,11 +109,16 @@ public final class OldJournal {
         }
         bindings.forEach(binding -> target.addBinding(
                 rowCountsByKey.getOrDefault(binding.key(), 0) > 1 ? binding.markDuplicate() : binding));
+        // If each of its numbers has a recorded receipt or a row, a pruned entry under one of them is that row's.
+        boolean accountsForEveryNumber = !isDamaged
+                && nextOrdinal == maxOrdinal
+                && bindings.stream().noneMatch(binding -> isDisplaced(binding.sequence()))
+                && pendingRows.size() == getCounter("pending_count");
         long unattributedMillis = getCounter("unattributed_millis");
         return new JournalState(
                 isDamaged ? firstOrdinal : nextOrdinal,
                 0,
-                0,
+                accountsForEveryNumber ? Math.min(getCounter("next_sequence"), getCounter("signable_end_sequence")) : 0,
                 null,
                 unattributedMillis == 0
                         ? null

@@ -90,7 +90,7 @@ public final class OldOutcomes {
     }
 
     /** A key whose row is damaged gets an outcome without a receipt, so it is neither answered nor paid again. */
-    Map<String, Decided> findOutcomes(List<String> keys) throws JournalException {
+    Map<String, Decided> findOutcomes(List<String> keys, long retentionStartMillis) throws JournalException {
         List<Long> candidates = keys.stream()
                 .flatMap(key -> listIndexes(key).stream())
                 .map(index -> sequences[index])
@@ -103,7 +103,10 @@ public final class OldOutcomes {
                 if (stored == null || stored.row().computeChecksum() != checksums[index]) {
                     outcomes.putIfAbsent(key, createDamagedOutcome(sequences[index]));
                 } else if (stored.row().key().equals(key)) {
-                    outcomes.put(key, createOutcome(stored));
+                    Decided outcome = createOutcome(stored);
+                    if (!isExpired(stored.row(), outcome.receipt(), retentionStartMillis)) {
+                        outcomes.put(key, outcome);
+                    }
                 }
             }
         }
@@ -174,6 +177,13 @@ public final class OldOutcomes {
                 StoredValues.decodeDeadline(row.deadlineMillis()),
                 receipt,
                 row.isRecovered());
+    }
+
+    /** The row's time had no checksum, so its receipt must agree. */
+    private static boolean isExpired(OldOutcomeRow row, @Nullable Receipt receipt, long retentionStartMillis) {
+        return receipt != null
+                && Math.max(row.decidedMillis(), receipt.checkpoint().header().timestampMillis())
+                        < retentionStartMillis;
     }
 
     private static Decided createDamagedOutcome(long sequence) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords.Ambiguous;
 import org.nauset.gateway.internal.port.EarlierRecords.Decided;
@@ -66,7 +65,7 @@ final class Orphans {
         unwrittenRows.clear();
     }
 
-    Map<String, Match> findMatches(List<Query> queries) throws JournalException {
+    Map<String, Match> findMatches(List<Query> queries, long retentionStartMillis) throws JournalException {
         if (state.orphanEndMillis == 0) {
             return Map.of();
         }
@@ -81,7 +80,7 @@ final class Orphans {
                     query,
                     rowKeys.get(index).stream()
                             .map(rows::get)
-                            .filter(Objects::nonNull)
+                            .filter(row -> row != null && row.sortValue() >= retentionStartMillis)
                             .toList());
             if (match != null) {
                 matches.put(query.key(), match);

@@ -100,10 +100,11 @@ final class UnconfirmedKeys {
         unwrittenKeysByRowKey.clear();
     }
 
-    Map<String, SimilarKey> findMatches(List<Query> queries) throws JournalException {
+    Map<String, SimilarKey> findMatches(List<Query> queries, long retentionStartMillis) throws JournalException {
         Map<String, SimilarKey> matches = new HashMap<>();
         findRows(queries)
                 .forEach((query, rows) -> rows.stream()
+                        .filter(row -> row.sortValue() >= retentionStartMillis)
                         .flatMap(row ->
                                 readKeys(row).stream().map(listed -> new SimilarKey(listed.key(), row.sortValue())))
                         .filter(similar -> countDifferentBits(similar.storedKey(), query.key()) == 1)

@@ -10,5 +10,10 @@ public interface VerifiedHistory {
     /** Whether the cluster has had tags since it was new, so that no release before 0.3.0 has served on it. */
     boolean hasStartedWithTags();
 
+    /** Whether the genesis is known to have protocol version 4 or later, so that no entry has an earlier format. */
+    default boolean hasStartedWithSessions() {
+        return false;
+    }
+
     boolean isValidReceipt(Receipt receipt);
 }

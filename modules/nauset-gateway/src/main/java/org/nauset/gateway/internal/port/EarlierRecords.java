@@ -53,6 +53,13 @@ public interface EarlierRecords {
     /** A caller has submitted each of these keys with its stored payload, so none is the damaged form of a {@link SimilarKey}. */
     void confirmKeys(List<Query> submissions) throws JournalException;
 
-    /** Returns the matches by key, and omits the keys that have none. The keys of queries are distinct. */
-    Map<String, Match> findMatches(List<Query> queries, long nowMillis) throws JournalException;
+    /** False if the cluster has had sessions since its genesis. */
+    boolean mayHaveEntries();
+
+    /**
+     * Returns the matches by key, and omits the keys that have none. The keys of queries are distinct.
+     *
+     * @param retentionStartMillis what was decided before it is no match
+     */
+    Map<String, Match> findMatches(List<Query> queries, long retentionStartMillis) throws JournalException;
 }

@@ -12,6 +12,7 @@ import org.nauset.protocol.envelope.Attributes;
  * @param payload ciphertext if addressing is sealed
  * @param addressing the recipients and the directory version, where the instruction has them
  * @param isCancelRequested if true, a cancellation is signed instead of the instruction
+ * @param minOrdinal the gateway's next ordinal at the acceptance, so an entry below it is an earlier use of the key
  */
 public record PendingRow(
         String key,
@@ -20,8 +21,12 @@ public record PendingRow(
         Bytes payload,
         @Nullable Instant deadline,
         Attributes addressing,
-        boolean isCancelRequested) {
-    /** A row without recipients. */
+        boolean isCancelRequested,
+        long minOrdinal) {
+    /** The minOrdinal of a row of an earlier format. Every other row follows the entry that opened its session. */
+    public static final long UNKNOWN_ORDINAL = 0;
+
+    /** A row of format 1 or 2. */
     public PendingRow(
             String key,
             RequestDigest requestDigest,
@@ -29,7 +34,7 @@ public record PendingRow(
             Bytes payload,
             @Nullable Instant deadline,
             boolean isCancelRequested) {
-        this(key, requestDigest, sequence, payload, deadline, Attributes.NONE, isCancelRequested);
+        this(key, requestDigest, sequence, payload, deadline, Attributes.NONE, isCancelRequested, UNKNOWN_ORDINAL);
     }
 
     public Bytes getKeyDigest() {
@@ -37,10 +42,15 @@ public record PendingRow(
     }
 
     public PendingRow withSequence(long nextSequence) {
-        return new PendingRow(key, requestDigest, nextSequence, payload, deadline, addressing, isCancelRequested);
+        return new PendingRow(
+                key, requestDigest, nextSequence, payload, deadline, addressing, isCancelRequested, minOrdinal);
     }
 
     public PendingRow withCancelRequest() {
-        return new PendingRow(key, requestDigest, sequence, payload, deadline, addressing, true);
+        return new PendingRow(key, requestDigest, sequence, payload, deadline, addressing, true, minOrdinal);
+    }
+
+    public PendingRow withMinOrdinal(long ordinal) {
+        return new PendingRow(key, requestDigest, sequence, payload, deadline, addressing, isCancelRequested, ordinal);
     }
 }

@@ -17,7 +17,6 @@ import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
-import org.nauset.protocol.genesis.ProtocolParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,12 +41,13 @@ final class JournalHolder implements AutoCloseable {
     private final SuspensionDetector suspensionDetector;
     private final ConflictingRequests conflictingRequests;
     private final ClusterChannel channel;
+    private final PrunedRangeReader prunedRangeReader;
+    private final OversizedRows oversizedRows;
 
     private SessionState state = SessionState.OPENING;
     /** Describes the entry by which another process has used the gateway key. */
     private @Nullable String foreignEntry;
 
-    private @Nullable ProtocolParameters checkedParameters;
     private long publishedHeight;
     /** When the last receipt arrived, or else when the wait for a session or an outcome began. */
     private long progressMillis;
@@ -58,6 +58,8 @@ final class JournalHolder implements AutoCloseable {
         table = new PendingTable(journal.readPendingRows());
         records = new KeyRecords(context, journal, table);
         opener = new SessionOpener(context);
+        prunedRangeReader = new PrunedRangeReader(context, records, wakeUpHandler);
+        oversizedRows = new OversizedRows(context, table);
         suspensionDetector = new SuspensionDetector(context.clock());
         conflictingRequests = new ConflictingRequests(context.clock(), table);
         publishedHeight = context.getVerifiedHeight();
@@ -84,10 +86,8 @@ final class JournalHolder implements AutoCloseable {
             throw new IllegalStateException(
                     foreignEntry + " is not from this journal; another process has used the gateway key");
         }
-        if (state == SessionState.OPEN) {
-            // Until then, the newest verified committee may be that of an early epoch.
-            cancelUnorderableKeys();
-        }
+        boolean maySendRows = state == SessionState.OPEN && oversizedRows.tryCancelRows();
+        boolean hasMorePrunedReceipts = state != SessionState.OPENING && prunedRangeReader.runStep();
         records.writeChanges();
 
         RequestBatch batch = new RequestBatch(context, records, table, conflictingRequests, state, createStatus());
@@ -95,14 +95,21 @@ final class JournalHolder implements AutoCloseable {
         SessionOpener.Attempt attempt = state == SessionState.OPENING ? opener.prepareAttempt() : null;
         records.commitChanges();
         if (!checkSuspension()) {
-            sendEnvelopes(attempt);
+            sendEnvelopes(attempt, maySendRows);
         }
         batch.sendReplies();
         publishHeight(/* hasReceipt= */ records.getNextOrdinal() != firstOrdinal);
-        return events.size() == maxEventCount;
+        return events.size() == maxEventCount || hasMorePrunedReceipts;
     }
 
     DurableStatus createStatus() {
+        if (state == SessionState.OPEN && prunedRangeReader.isFirstPassDue() && records.describeRefusal() != null) {
+            return new DurableStatus(
+                    Phase.RECOVERING,
+                    "the gateway is requesting the pruned receipts again",
+                    table.getCount(),
+                    channel.getStatistics());
+        }
         String detail = switch (state) {
             case OPENING ->
                 opener.isAttemptFinal()
@@ -120,6 +127,7 @@ final class JournalHolder implements AutoCloseable {
 
     @Override
     public void close() {
+        prunedRangeReader.close();
         if (!state.isRevoked()) {
             channel.close();
         }
@@ -190,7 +198,7 @@ final class JournalHolder implements AutoCloseable {
 
     private void handlePruning(ClusterEvent.ReceiptsPruned pruned) throws JournalException {
         if (pruned.includesRevocation()) {
-            records.markOutcomesUnknown(Long.MAX_VALUE);
+            records.recordPrunedRevocation();
             enterRevokedState(SessionState.REVOCATION_PRUNED);
         } else if (state == SessionState.OPEN) {
             // G6: only the next session's start shows which rows the pruned entries may have decided.
@@ -223,28 +231,10 @@ final class JournalHolder implements AutoCloseable {
         channel.close();
     }
 
-    /** A row that validators refuse, as after a lowered payload limit, would stay pending and in time block every new key. */
-    private void cancelUnorderableKeys() {
-        ProtocolParameters parameters = context.cluster().getCommittee().parameters();
-        if (!parameters.equals(checkedParameters)) {
-            checkedParameters = parameters;
-            for (PendingKey pending : table.listKeys()) {
-                int maxPayloadBytes = context.getMaxPayloadBytes(pending.row.addressing());
-                if (pending.row.payload().getLength() > maxPayloadBytes && !pending.row.isCancelRequested()) {
-                    LOGGER.warn(
-                            "Cancelling idempotency_key={}, which exceeds max_payload_bytes={}",
-                            pending.row.key(),
-                            maxPayloadBytes);
-                    table.requestCancellation(pending);
-                }
-            }
-        }
-    }
-
-    private void sendEnvelopes(SessionOpener.@Nullable Attempt attempt) {
+    private void sendEnvelopes(SessionOpener.@Nullable Attempt attempt, boolean maySendRows) {
         if (attempt != null) {
             channel.sendOpenSession(attempt.currentId(), attempt.newId().nonce());
-        } else if (state == SessionState.OPEN) {
+        } else if (maySendRows) {
             List<PendingRow> rows = table.takeUnsentRows(
                     context.cluster().getCommittee().parameters().sequenceWindow());
             if (!rows.isEmpty()) {

@@ -40,6 +40,7 @@ final class RequestBatch {
     private final ConflictingRequests conflictingRequests;
     private final SessionState state;
     private final DurableStatus status;
+    private final long retentionStartMillis;
     private final Map<Bytes, OutcomeRow> outcomesByKeyDigest = new HashMap<>();
     private final Map<String, EarlierRecords.Match> earlierMatchesByKey = new HashMap<>();
     /** By key, the query to which the earlier match or its absence applies. */
@@ -61,6 +62,7 @@ final class RequestBatch {
         this.conflictingRequests = conflictingRequests;
         this.state = state;
         this.status = status;
+        retentionStartMillis = records.getRetention().computeStartMillis();
     }
 
     /** @param journal must have all changes of the records */
@@ -90,8 +92,12 @@ final class RequestBatch {
         List<Request> lookups = requests.stream()
                 .filter(request -> table.findKey(request.getKeyDigest()) == null)
                 .toList();
-        journal.findOutcomes(
+        journal
+                .findOutcomes(
                         lookups.stream().map(Request::getKeyDigest).distinct().toList())
+                .stream()
+                // A row counts as absent from this moment, whenever it is removed.
+                .filter(row -> row.decidedMillis() >= retentionStartMillis && !records.isProvenUnpaid(row))
                 .forEach(row -> outcomesByKeyDigest.put(row.getKeyDigest(), row));
         for (Request request : lookups) {
             OutcomeRow row = outcomesByKeyDigest.get(request.getKeyDigest());
@@ -103,8 +109,7 @@ final class RequestBatch {
     }
 
     private void readEarlierMatches(HeldJournal journal, List<EarlierRecords.Query> queries) throws JournalException {
-        earlierMatchesByKey.putAll(
-                journal.getEarlierRecords().findMatches(queries, context.clock().getWallMillis()));
+        earlierMatchesByKey.putAll(journal.getEarlierRecords().findMatches(queries, retentionStartMillis));
     }
 
     /** A match depends on the payload, which may differ among the requests for one key. */
@@ -131,7 +136,7 @@ final class RequestBatch {
         }
         OutcomeRow row = outcomesByKeyDigest.get(request.getKeyDigest());
         EarlierRecords.Match match = row == null || row.receipt() == null ? findEarlierMatch(journal, request) : null;
-        if (match instanceof EarlierRecords.Decided decided) {
+        if (match instanceof EarlierRecords.Decided decided && !isEarlierUse(decided, row)) {
             answerWithEarlierOutcome(request, decided);
         } else if (row != null) {
             answerWithOutcome(request, row);
@@ -197,7 +202,11 @@ final class RequestBatch {
                         row.sequence(),
                         row.deadline(),
                         row.isRecovered(),
-                        createOutcome(request, row.receipt(), request.conflictsWith(row.requestDigest()))));
+                        createOutcome(
+                                request,
+                                row.receipt(),
+                                row.isRecovered(),
+                                request.conflictsWith(row.requestDigest()))));
     }
 
     private void answerWithEarlierOutcome(Request request, EarlierRecords.Decided decided) {
@@ -215,16 +224,32 @@ final class RequestBatch {
                         decided.sequence(),
                         decided.deadline(),
                         decided.isRecovered(),
-                        createOutcome(request, decided.receipt(), isConflict)));
+                        createOutcome(request, decided.receipt(), decided.isRecovered(), isConflict)));
     }
 
-    private CompletableFuture<Outcome> createOutcome(Request request, Receipt receipt, boolean isConflict) {
+    private static boolean isEarlierUse(EarlierRecords.Decided decided, @Nullable OutcomeRow row) {
+        return row != null
+                && decided.receipt() != null
+                && decided.receipt().leaf().ordinal() < row.minOrdinal();
+    }
+
+    private CompletableFuture<Outcome> createOutcome(
+            Request request, Receipt receipt, boolean isRecovered, boolean isConflict) {
         // After its retention, the key may have a later entry, which only a complete journal excludes.
         boolean mayBeReused = (state == SessionState.OPENING || state == SessionState.REVOCATION_PRUNED)
-                ? records.mayBeReusedBy(receipt, context.clock().getWallMillis())
+                ? records.getRetention().mayBeReusedBy(receipt, context.clock().getWallMillis())
                 : records.mayHaveUnattributedReuse(receipt);
         if (mayBeReused) {
             checkAllKeysAreKnown(request);
+        }
+        if (isRecovered
+                && request.kind() == Request.Kind.SUBMIT
+                && KeyRetention.getBlockMillis(receipt) < retentionStartMillis) {
+            throw new AmbiguousKeyException(
+                    "idempotency_key=" + request.key() + " was not submitted: its outcome at position="
+                            + receipt.leaf().position()
+                            + " is older than the key retention, and the journal has lost the time at which that"
+                            + " retention began, so this may be a retry or a new payment; look the key up for that outcome, or use a new key");
         }
         if (isConflict) {
             throw new KeyConflictException(request.key());
@@ -256,7 +281,9 @@ final class RequestBatch {
                             + request.getKeyDigest().toHex() + " was not submitted now");
         }
         String refusal = records.describeRefusal();
-        if (refusal != null) {
+        if (refusal != null && status.phase() == DurableStatus.Phase.RECOVERING) {
+            throw new ClientException(ErrorCode.UNAVAILABLE, status.detail());
+        } else if (refusal != null) {
             throw new AmbiguousKeyException("idempotency_key=" + request.key() + " was not submitted: " + refusal);
         }
     }

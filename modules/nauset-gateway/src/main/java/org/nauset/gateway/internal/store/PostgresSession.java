@@ -12,13 +12,13 @@ import java.util.List;
 final class PostgresSession {
     /**
      * With enable_seqscan, a plan that was cached for an empty table would scan it after it has grown. With row_security, a policy
-     * would hide rows instead of failing the query.
+     * would hide rows instead of failing the query. With client_min_messages, the warning about an unreplicated commit would not arrive.
      */
     private static final String SETTINGS = """
             SET default_transaction_isolation = 'read committed'; SET statement_timeout = 0; SET row_security = off;
             SET jit = off; SET enable_seqscan = off; SET enable_indexscan = on; SET enable_indexonlyscan = on;
             SET enable_bitmapscan = off; SET enable_sort = off; SET max_parallel_workers_per_gather = 0;
-            SET plan_cache_mode = force_generic_plan
+            SET plan_cache_mode = force_generic_plan; SET client_min_messages = warning
             """;
 
     private PostgresSession() {}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.protocol.encoding.Bytes;
 
-/** The tables of format 3 in a locked database. */
+/** The tables of the current format in a locked database. */
 public final class SqlRowStore implements RowStore {
     /** Work on the database. */
     @FunctionalInterface
@@ -198,7 +198,7 @@ public final class SqlRowStore implements RowStore {
         if (header == null) {
             checkGeneration();
         } else if (!runSql(() -> tryUpdateHeader(
-                ", content = ?, unattributed_millis = ?",
+                ", format_version = " + SqlSchema.FORMAT_VERSION + ", content = ?, unattributed_millis = ?",
                 formatGenerationCondition(),
                 header.content(),
                 header.unattributedMillis(),

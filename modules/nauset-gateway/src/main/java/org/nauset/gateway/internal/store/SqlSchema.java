@@ -14,7 +14,10 @@ import org.nauset.protocol.encoding.Bytes;
 
 /** Creates a journal's tables, and detects those of another gateway, of another format and of an unfinished restore. */
 public final class SqlSchema {
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
+
+    /** Format 4 has the tables of this format, and appends fields to their content. */
+    public static final int FIRST_CHECKED_FORMAT_VERSION = 3;
 
     private static final String HEADER_TABLE = "nauset_gateway";
     /** Formats 1 and 2 have it. */
@@ -73,7 +76,7 @@ public final class SqlSchema {
         Set<String> tables = listTables();
         checkElements("tables", tables, List.of(HEADER_TABLE));
         int formatVersion = checkIdentity().orElseThrow(() -> createIncompleteError("nauset_gateway has no row"));
-        boolean isOld = formatVersion < FORMAT_VERSION;
+        boolean isOld = formatVersion < FIRST_CHECKED_FORMAT_VERSION;
         checkElements("tables", tables, isOld ? OLD_TABLE_NAMES : TABLE_NAMES);
         // A dump creates the indexes after it has loaded every row.
         checkElements(
@@ -125,7 +128,8 @@ public final class SqlSchema {
             throw new IllegalStateException(
                     "the journal belongs to " + row.getString("owner") + "; expected " + identity.formatOwner());
         }
-        if (formatVersion == FORMAT_VERSION && !identity.secretId().toHex().equals(row.getString("secret_id"))) {
+        if (formatVersion >= FIRST_CHECKED_FORMAT_VERSION
+                && !identity.secretId().toHex().equals(row.getString("secret_id"))) {
             throw new IllegalStateException("the journal has secret_id=" + row.getString("secret_id")
                     + ", but this instance's request secret has secret_id="
                     + identity.secretId().toHex()

@@ -1,8 +1,11 @@
 package org.nauset.gateway.internal.store;
 
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -140,8 +143,15 @@ public final class StatementCache {
         return rowCount;
     }
 
+    /** PostgreSQL reports a cancelled wait for its synchronous replica only by a warning, although the replica may lack the commit. */
     public void commitTransaction() throws SQLException {
-        database.getConnection().commit();
+        Connection connection = database.getConnection();
+        connection.clearWarnings();
+        connection.commit();
+        SQLWarning warning = connection.getWarnings();
+        if (warning != null) {
+            throw new SQLTransientException("the commit may not be durable: " + warning.getMessage(), warning);
+        }
         hasUpdates = false;
         progressHandler.run();
     }

@@ -16,6 +16,8 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,40 @@ class PostgresJournalTest {
                 taken.commitChanges(STATE);
                 assertThat(queryValue(database, "SELECT setting FROM commits")).isEqualTo(setting.replace("off", "on"));
             }
+        }
+    }
+
+    @Test
+    void commitWhoseWaitForTheSynchronousReplicaIsCancelledFails() throws Exception {
+        databases.setDefault("a", "client_min_messages = error");
+        HeldJournal taken = retakeJournal(holder);
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        // The server applies the setting asynchronously, so the first commits may not wait.
+        FutureTask<Void> commits = new FutureTask<>(() -> {
+            while (!isCancelled.get()) {
+                taken.putOutcomes(SampleRows.createOutcomes(0, 1));
+                taken.commitChanges(STATE);
+            }
+            return null;
+        });
+        String waitingSessions =
+                " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND backend_type = 'client backend'";
+        try (Database observer = databases.getConnector("a").openDatabase(CONTEXT.getIdentity())) {
+            server.executeSql("ALTER SYSTEM SET synchronous_standby_names = 'stopped_replica'");
+            server.executeSql("SELECT pg_reload_conf()");
+            new Thread(commits).start();
+            waitUntil(() ->
+                    queryValue(observer, "SELECT count(*)" + waitingSessions).equals("1"));
+            isCancelled.set(true);
+            queryValue(observer, "SELECT pg_cancel_backend(pid)" + waitingSessions);
+
+            assertThatThrownBy(commits::get)
+                    .cause()
+                    .isInstanceOf(JournalException.class)
+                    .hasMessageContaining("the commit may not be durable");
+        } finally {
+            server.executeSql("ALTER SYSTEM RESET synchronous_standby_names");
+            server.executeSql("SELECT pg_reload_conf()");
         }
     }
 

@@ -42,12 +42,13 @@ final class SampleRows {
     static PendingRow createPendingRow(int index, Bytes payload) {
         String key = "p" + index;
         return new PendingRow(
-                key,
-                CONTEXT.secret().computeRequestDigest(key, payload),
-                index,
-                payload,
-                index % 2 == 0 ? null : Instant.ofEpochMilli(index),
-                index % 3 == 0);
+                        key,
+                        CONTEXT.secret().computeRequestDigest(key, payload),
+                        index,
+                        payload,
+                        index % 2 == 0 ? null : Instant.ofEpochMilli(index),
+                        index % 3 == 0)
+                .withMinOrdinal(STATE.nextOrdinal());
     }
 
     /** It was decided at the time index. */

@@ -27,6 +27,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.gateway.internal.port.HeldJournal;
 import org.nauset.gateway.internal.port.JournalState;
+import org.nauset.gateway.internal.port.JournalState.PrunedRange;
+import org.nauset.gateway.internal.port.JournalState.UnknownEntries;
 import org.nauset.gateway.internal.port.OutcomeRow;
 import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.store.DatabaseFaults;
@@ -184,7 +186,41 @@ class SqlJournalTest {
         }
 
         databases.executeSql("a", "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0");
-        assertThat(retakeJournal(port).getState()).isEqualTo(STATE);
+        assertThat(retakeJournal(port).getState())
+                .isEqualTo(new JournalState(50, 3, 40, null, new JournalState.UnknownEntries(7, 0), null));
+    }
+
+    @Test
+    void keepsThePrunedRangesAndEndsTheirRefusalOnRequest() throws Exception {
+        JournalState refusing = new JournalState(
+                50,
+                3,
+                40,
+                new UnknownEntries(45, 48, 2048),
+                null,
+                List.of(new PrunedRange(new UnknownEntries(7, 9, 1024), 4096)),
+                null);
+        port.tryTakeJournal(false).commitChanges(refusing);
+        assertThat(retakeJournal(port).getState()).isEqualTo(refusing);
+
+        databases.executeSql("a", "UPDATE nauset_gateway SET unattributed_millis = 0, generation = 0");
+        assertThat(retakeJournal(port).getState().prunedRanges())
+                .containsExactly(new PrunedRange(new UnknownEntries(7, 9, 0), 4096));
+    }
+
+    @Test
+    void cancellationWritesNoPayload() throws Exception {
+        HeldJournal journal = fillJournal(port, List.of(), createLargeRows());
+        List<PendingRow> cancelledRows =
+                createLargeRows().stream().map(PendingRow::withCancelRequest).toList();
+        faults.heartbeatCount.set(0);
+
+        journal.putPendingRows(cancelledRows);
+        journal.commitChanges(STATE);
+
+        // A heartbeat precedes each round trip, and the payloads would take over 40.
+        assertThat(faults.heartbeatCount.get()).isLessThan(5);
+        assertThat(retakeJournal(port).readPendingRows()).isEqualTo(cancelledRows);
     }
 
     @Test

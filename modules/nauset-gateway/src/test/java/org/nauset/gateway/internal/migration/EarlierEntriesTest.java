@@ -308,7 +308,7 @@ class EarlierEntriesTest {
     }
 
     private Match findMatch(String key, Bytes payload) throws JournalException {
-        return entries.findMatches(List.of(new EarlierRecords.Query(key, payload)), nowMillis)
+        return entries.findMatches(List.of(new EarlierRecords.Query(key, payload)), Long.MIN_VALUE)
                 .get(key);
     }
 }

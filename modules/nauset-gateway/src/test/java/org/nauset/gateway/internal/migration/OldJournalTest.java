@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,10 +29,13 @@ import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.gateway.internal.port.JournalState;
 import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.store.Database;
+import org.nauset.gateway.internal.store.JournalIdentity;
 import org.nauset.gateway.internal.store.TestDatabases;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.file.GenesisFile;
 
@@ -94,6 +98,31 @@ class OldJournalTest {
         replayReceipts();
         journal.removeExpiredOutcomes(Long.MAX_VALUE, 100);
         assertDecided("pending", false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void conversionKeepsTheNextSequenceOnlyIfEveryLowerNumberHasAReceiptOrARow(int addedNumberCount) throws Exception {
+        restoreDump(
+                "backup.sql",
+                "UPDATE nauset_gateway SET pending_count = 1, next_sequence = next_sequence + " + addedNumberCount);
+        Bytes payload = createPayload("late");
+        try (Database database = databases
+                        .getConnector("a")
+                        .openDatabase(new JournalIdentity(Digest.ZERO, Digest.ZERO, Bytes.EMPTY));
+                PreparedStatement insert = database.getConnection()
+                        .prepareStatement(
+                                "INSERT INTO nauset_pending SELECT next_ordinal, 'late', ?, -1, FALSE, ?, 0, NULL FROM nauset_gateway")) {
+            insert.setBytes(1, EntryLeaf.computePayloadDigest(payload).toBytes().toByteArray());
+            insert.setBytes(2, payload.toByteArray());
+            insert.executeUpdate();
+        }
+
+        takeJournal();
+
+        assertThat(journal.getState().nextSequence())
+                .isEqualTo(
+                        addedNumberCount == 1 ? journal.readPendingRows().get(0).sequence() + 1 : 0);
     }
 
     @Test
@@ -248,7 +277,7 @@ class OldJournalTest {
 
     private Decided findOutcome(String key) throws JournalException {
         return (Decided) journal.getEarlierRecords()
-                .findMatches(List.of(new EarlierRecords.Query(key, createPayload(key))), NOW_MILLIS)
+                .findMatches(List.of(new EarlierRecords.Query(key, createPayload(key))), Long.MIN_VALUE)
                 .get(key);
     }
 

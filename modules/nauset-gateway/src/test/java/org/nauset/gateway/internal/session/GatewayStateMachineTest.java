@@ -3,17 +3,13 @@ package org.nauset.gateway.internal.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -35,14 +31,7 @@ import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.grpc.ErrorCode;
 
 @SuppressWarnings("FutureReturnValueIgnored") // Many tests check only what a request makes the instance sign.
-class GatewayStateMachineTest {
-    private static final long RETENTION_MILLIS = ScriptedInstance.KEY_RETENTION.toMillis();
-
-    private final ScriptedLedger ledger = new ScriptedLedger();
-    private final MemoryDatabase database = new MemoryDatabase();
-    private final AtomicLong nonces = new AtomicLong();
-    private final ScriptedInstance first = createInstance(database);
-
+class GatewayStateMachineTest extends ScriptedFixture {
     @Test
     void paysWithOneEntryAndRepeatsItsReceipt() {
         first.openSession();
@@ -153,6 +142,26 @@ class GatewayStateMachineTest {
         ledger.maxPayloadBytes = isLimitCurrent ? 64 : 100;
 
         second.openSession();
+
+        assertThat(second.sentRows).extracting(PendingRow::isCancelRequested).containsExactly(isLimitCurrent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsARowBackUntilAQuorumHasConfirmedTheLimitThatItExceeds(boolean isLimitCurrent) {
+        first.openSession();
+        first.submit("a", "x".repeat(65));
+        ScriptedInstance second = restartInstance(first);
+        ledger.maxPayloadBytes = 64;
+        second.confirmation = CompletableFuture.completedFuture(false);
+        second.openSession();
+        second.confirmation = new CompletableFuture<>();
+        runCluster(1000, second);
+        assertThat(second.sentRows).isEmpty();
+
+        ledger.maxPayloadBytes = isLimitCurrent ? 64 : 100;
+        second.confirmation.complete(true);
+        second.runStep();
 
         assertThat(second.sentRows).extracting(PendingRow::isCancelRequested).containsExactly(isLimitCurrent);
     }
@@ -503,44 +512,5 @@ class GatewayStateMachineTest {
         first.readReceipts();
 
         assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
-    }
-
-    private ScriptedInstance createInstance(MemoryDatabase usedDatabase) {
-        return new ScriptedInstance(ledger, usedDatabase, ScriptedInstance.SECRET, nonces::incrementAndGet);
-    }
-
-    private ScriptedInstance restartInstance(ScriptedInstance instance) {
-        instance.machine.close();
-        return createInstance(database);
-    }
-
-    private Receipt payKey(ScriptedInstance instance, String key, String payload) {
-        CompletableFuture<DurableSubmission> reply = instance.submit(key, payload);
-        ledger.orderRow(instance.sentRows.get(instance.sentRows.size() - 1));
-        instance.readReceipts();
-        return getOutcome(reply).receipt();
-    }
-
-    private void runCluster(long durationMillis, ScriptedInstance... instances) {
-        for (long endMillis = ledger.nowMillis + durationMillis; ledger.nowMillis < endMillis; ) {
-            ledger.nowMillis += GatewayStateMachine.STEP_INTERVAL_MILLIS;
-            ledger.certifyBlock();
-            Arrays.stream(instances).forEach(ScriptedInstance::runStep);
-        }
-    }
-
-    private static Outcome getOutcome(CompletableFuture<DurableSubmission> reply) {
-        assertThat(reply).isCompleted();
-        assertThat(reply.join().outcome()).isCompleted();
-        return reply.join().outcome().join();
-    }
-
-    private static AbstractThrowableAssert<?, ?> assertFailure(CompletableFuture<?> future, Class<?> expectedClass) {
-        assertThat(future).isCompletedExceptionally();
-        return assertThatThrownBy(future::join).cause().isInstanceOf(expectedClass);
-    }
-
-    private static AbstractThrowableAssert<?, ?> assertError(CompletableFuture<?> future, ErrorCode expectedCode) {
-        return assertFailure(future, ClientException.class).hasFieldOrPropertyWithValue("code", expectedCode);
     }
 }

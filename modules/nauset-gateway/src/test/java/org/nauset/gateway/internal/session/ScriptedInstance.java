@@ -2,6 +2,7 @@ package org.nauset.gateway.internal.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,12 +46,17 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     long wallOffsetMillis;
     boolean isIsolated;
     boolean isAwaitingCredit;
+    boolean hasStartedWithSessions;
+    /** Replaces the result of confirmCommittee, unless it is null. */
+    @Nullable
+    CompletableFuture<Boolean> confirmation;
 
     private final ScriptedLedger ledger;
     private final RequestSecret secret;
     private final List<ClusterEvent> events = new ArrayList<>();
     private @Nullable BlockHeader verifiedHeader;
     private int nextOrdinal;
+    private boolean isChannelOpen;
 
     ScriptedInstance(ScriptedLedger ledger, MemoryDatabase database, RequestSecret secret, LongSupplier nonceSource) {
         this.ledger = ledger;
@@ -101,8 +107,13 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     /** Reports every receipt that the instance has not read as pruned. */
     void skipReceipts() {
+        skipReceipts(ledger.receipts.size());
+    }
+
+    void skipReceipts(int endOrdinal) {
         runStep();
-        nextOrdinal = ledger.receipts.size();
+        nextOrdinal = endOrdinal;
+        ledger.firstRetainedOrdinal = endOrdinal;
         runStep(new ClusterEvent.ReceiptsPruned(false));
     }
 
@@ -129,11 +140,15 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public CompletableFuture<Boolean> confirmCommittee() {
-        return CompletableFuture.completedFuture(!isIsolated);
+        return confirmation == null ? CompletableFuture.completedFuture(!isIsolated) : confirmation;
     }
 
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
+        if (isChannelOpen) {
+            return createReadingChannel(Math.toIntExact(fromOrdinal));
+        }
+        isChannelOpen = true;
         nextOrdinal = Math.toIntExact(fromOrdinal);
         events.clear();
         return this;
@@ -163,7 +178,8 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public void sendRows(List<PendingRow> rows) {
-        sentRows.addAll(rows);
+        // No envelope has that ordinal.
+        rows.forEach(row -> sentRows.add(row.withMinOrdinal(PendingRow.UNKNOWN_ORDINAL)));
     }
 
     @Override
@@ -172,7 +188,9 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        isChannelOpen = false;
+    }
 
     @Override
     public long getWallMillis() {
@@ -195,8 +213,25 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     }
 
     @Override
+    public boolean hasStartedWithSessions() {
+        return hasStartedWithSessions;
+    }
+
+    @Override
     public boolean isValidReceipt(Receipt receipt) {
         return ledger.receipts.contains(receipt);
+    }
+
+    /** A second channel, which delivers the retained receipts at once, and permits no call that sends. */
+    private ClusterChannel createReadingChannel(int fromOrdinal) {
+        List<ClusterEvent> receipts = ledger.receipts.stream()
+                .skip(Math.max(fromOrdinal, ledger.firstRetainedOrdinal))
+                .<ClusterEvent>map(ClusterEvent.ReceiptVerified::new)
+                .toList();
+        return Reflection.newProxy(ClusterChannel.class, (proxy, method, arguments) -> {
+            assertThat(method.getName()).isIn("takeEvents", "close");
+            return receipts;
+        });
     }
 
     private static Bytes encode(String payload) {

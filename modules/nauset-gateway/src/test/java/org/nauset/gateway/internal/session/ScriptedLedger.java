@@ -35,6 +35,7 @@ final class ScriptedLedger {
     int sequenceWindow = GENESIS_COMMITTEE.parameters().sequenceWindow();
     SessionId sessionId = SessionId.NONE;
     long nowMillis = START_MILLIS;
+    int firstRetainedOrdinal;
     /** Null until the first block. */
     @Nullable
     BlockHeader header;

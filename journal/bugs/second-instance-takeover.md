@@ -3,6 +3,8 @@
 **Found by** an independent tester (a model) of crashes and pauses. A validator was frozen, and a process with its keys and an empty disk took
 its place. The first resumed within about 1 s of the end of that recovery. Both signed, and the member was muted.
 
+[A later fix](promotion-forks-behind-congested-uplink.md) replaces the extension by own units and the expiry of claims.
+
 **Cause.** Each process looked only for the other's units. The replacement signs one or two rounds after its last check, and the first process's
 check passed in that interval.
 

@@ -54,10 +54,7 @@ public final class UnitCreator {
     /** How soon to ask the parent selector again when it waits. */
     private static final long PARENT_POLL_MILLIS = 5;
 
-    /**
-     * A unit whose signature took longer is dropped if the cluster has passed its round. It would extend the permission to sign,
-     * but not show a recovering process with the same keys that this one runs.
-     */
+    /** A unit whose signature took longer is dropped if the cluster has passed its round. */
     private static final long MAX_SIGNATURE_MILLIS = 1000;
 
     /** An own unit that waits for a remote key. */

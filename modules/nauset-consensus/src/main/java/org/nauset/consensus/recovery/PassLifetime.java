@@ -6,7 +6,7 @@ package org.nauset.consensus.recovery;
  */
 final class PassLifetime {
     /** Below the shortest wait of a claimant. */
-    private static final long BASE_MILLIS = 4000;
+    static final long BASE_MILLIS = 4000;
 
     private static final long MAX_MILLIS = 60_000;
 

@@ -1,7 +1,7 @@
 package org.nauset.consensus.recovery;
 
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -29,9 +29,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Two more rules keep a second instance with the same keys from signing beside the first
  * (journal/bugs/second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
- * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator that has not signed for
- * a while asks q - 1 peers first, of which an honest one has that claim. It then makes a higher claim and waits in the same
- * way. It keeps its record, because a claim shows no lost unit.
+ * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator signs only within the
+ * {@link PassLifetime} of a pass in which q - 1 peers showed no such claim, which is shorter than the claimant's wait. If the
+ * claimant may not see one of its later units, it makes a higher claim and waits in the same way. It keeps its record, because a
+ * claim shows no lost unit.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -41,13 +42,12 @@ public final class RecoveryProtocol {
     private static final long MIN_PASS_INTERVAL_MILLIS = 5000;
     /** The interval is random, so that one of two recovering instances finishes first. */
     private static final long MAX_PASS_INTERVAL_MILLIS = 8000;
-    /** Well below MIN_PASS_INTERVAL_MILLIS, after which another instance may have taken over. */
+    /** A quarter of a pass's lifetime, so that round trips of up to 2 s delay no unit. */
+    private static final long RENEWAL_INTERVAL_MILLIS = 1000;
+    /** An unused permission ends early: a copy of this disk, which makes no claim, may have been started meanwhile. */
     private static final long MAX_SIGNING_PAUSE_MILLIS = 2000;
     /** Longer than a running instance's longest interval between units. */
     private static final long WATCH_INTERVAL_MILLIS = 3000;
-
-    /** A claimant has seen a unit this far above its claim and has yielded, although the last unit may have reached nobody. */
-    private static final int CLAIM_LIFETIME_ROUNDS = 8;
 
     private static final long WARNING_INTERVAL_MILLIS = 30_000;
 
@@ -56,7 +56,7 @@ public final class RecoveryProtocol {
         COLLECTING,
         /** A recovering validator's claim is being synced, or a pass delivers it. */
         CLAIMING,
-        /** A pass runs because the validator has not signed recently. */
+        /** A pass renews the permission. The previous one stays valid meanwhile, until it expires. */
         CONFIRMING,
         PERMITTED
     }
@@ -71,6 +71,8 @@ public final class RecoveryProtocol {
     private final Map<Integer, SignedHeader> newestHeaders = new HashMap<>();
     /** By peer, the newest unit in its first reply; round 0 if it has none. */
     private final Map<Integer, UnitReference> replies = new TreeMap<>();
+    /** By peer, the highest own round that its replies have shown. */
+    private final Map<Integer, Long> deliveredRounds = new HashMap<>();
 
     private long nonce;
     private State state = State.COLLECTING;
@@ -78,10 +80,8 @@ public final class RecoveryProtocol {
     private long nextRequestMillis;
     private long nextWarningMillis;
     private long permittedUntilMillis;
-    /** When a unit was last permitted, and the last signed round at that time. */
-    private long requestMillis;
-
-    private long requestRound = Long.MAX_VALUE;
+    /** When the permission was last obtained or used. */
+    private long activeMillis;
     /** This process must make a claim although its record is intact, because another has made one or may be signing. */
     private boolean isContested;
     /** The fence of the previous pass, if that pass made no claim because another process was signing; otherwise -1. */
@@ -109,13 +109,15 @@ public final class RecoveryProtocol {
     /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
     public void inheritPermission(RecoveryProtocol previous) {
         // Peers forget an extension with its epoch.
-        if (previous.state == State.PERMITTED
+        if (previous.hasPermission()
+                && previous.claims.findRivalClaim() == null
                 && !previous.passLifetime.wasLastPassSlow()
                 && signing.getMode() == SigningState.Mode.SIGNING
                 && !isContested) {
             state = State.PERMITTED;
-            previous.extendPermission();
+            passStartMillis = previous.permittedUntilMillis - PassLifetime.BASE_MILLIS;
             permittedUntilMillis = previous.permittedUntilMillis;
+            activeMillis = previous.activeMillis;
         }
     }
 
@@ -158,8 +160,12 @@ public final class RecoveryProtocol {
     }
 
     public void handleReply(int peer, RecoveryReply reply) {
-        if (reply.requesterHeader() != null) {
-            observeHeader(reply.requesterHeader());
+        SignedHeader ownHeader = reply.requesterHeader();
+        if (ownHeader != null) {
+            observeHeader(ownHeader);
+            if (ownHeader.getHeader().creator() == context.getOwnIndex()) {
+                deliveredRounds.merge(peer, ownHeader.getHeader().round(), Math::max);
+            }
         }
         claims.recordClaim(reply.claim());
         checkRivalClaim();
@@ -197,21 +203,21 @@ public final class RecoveryProtocol {
      * which to call it again.
      */
     public boolean requestPermission() {
-        extendPermission();
-        if (state == State.PERMITTED && context.getNowMillis() > permittedUntilMillis) {
+        checkRivalClaim();
+        if (state == State.PERMITTED && context.getNowMillis() >= passStartMillis + RENEWAL_INTERVAL_MILLIS) {
             startPass(State.CONFIRMING, 0);
             sendRequestsIfDue();
         }
-        requestMillis = context.getNowMillis();
-        requestRound = state == State.PERMITTED ? signing.getLastRound() : Long.MAX_VALUE;
-        return state == State.PERMITTED;
+        if (!hasPermission()) {
+            return false;
+        }
+        activeMillis = context.getNowMillis();
+        return true;
     }
 
-    /** Only a unit that was signed shows another process that this one runs. */
-    private void extendPermission() {
-        if (state == State.PERMITTED && signing.getLastRound() > requestRound) {
-            permittedUntilMillis = requestMillis + MAX_SIGNING_PAUSE_MILLIS;
-        }
+    private boolean hasPermission() {
+        return (state == State.PERMITTED || state == State.CONFIRMING)
+                && context.getNowMillis() <= Math.min(permittedUntilMillis, activeMillis + MAX_SIGNING_PAUSE_MILLIS);
     }
 
     /** STARTING, RECOVERING or ACTIVE. */
@@ -243,11 +249,11 @@ public final class RecoveryProtocol {
     }
 
     private void evaluateReplies() {
-        // A confirmation uses only the own units that the replies show, so it need not wait for the repliers' units.
-        List<UnitReference> counted = replies.values().stream()
-                .filter(newest -> state == State.CONFIRMING || isConfirmed(newest))
-                .toList();
         int requiredCount = context.cluster().getCommittee().getQuorumSize() - (signing.isRecovering() ? 0 : 1);
+        // A confirmation uses only the own units that the replies show, so it need not wait for the repliers' units.
+        Collection<UnitReference> counted = state == State.CONFIRMING
+                ? replies.values()
+                : replies.values().stream().filter(this::isConfirmed).toList();
         if (counted.size() < requiredCount) {
             warnIfMarkBlocks(counted.size(), requiredCount);
             return;
@@ -257,8 +263,11 @@ public final class RecoveryProtocol {
             return;
         }
         state = State.PERMITTED;
-        permittedUntilMillis = passStartMillis + passLifetime.finishPass(context.getNowMillis() - passStartMillis);
-        requestRound = Long.MAX_VALUE;
+        long lifetimeMillis = passLifetime.finishPass(context.getNowMillis() - passStartMillis);
+        if (claims.findRivalClaim() == null) {
+            permittedUntilMillis = passStartMillis + lifetimeMillis;
+            activeMillis = context.getNowMillis();
+        }
         if (signing.isRecovering() || isContested) {
             finishRecoveryPass(
                     counted.stream().mapToLong(UnitReference::round).max().orElseThrow());
@@ -316,19 +325,26 @@ public final class RecoveryProtocol {
         return random.nextLong(MIN_PASS_INTERVAL_MILLIS, MAX_PASS_INTERVAL_MILLIS);
     }
 
-    /** A recovered validator ignores a claim that its fence covers: a process before its own made that one. */
+    /**
+     * No pass renews the permission beside a rival claim. The claimant's last pass begins after the present permission has ended.
+     * So if q - 1 peers hold an own unit above the claim by then, an honest one shows it to the claimant, which yields.
+     */
     private void checkRivalClaim() {
         SigningClaim rival = claims.findRivalClaim();
-        if (rival != null
-                && !signing.isRecovering()
-                && !isContested
-                && rival.round() + CLAIM_LIFETIME_ROUNDS > signing.getLastRound()
-                && (signing.getMode() == SigningState.Mode.FENCED || rival.round() > signing.getFence())) {
+        if (rival == null || signing.isRecovering() || isContested) {
+            return;
+        }
+        long holderCount = deliveredRounds.values().stream()
+                .filter(round -> round > rival.round())
+                .count();
+        if (!hasPermission()) {
             LOGGER.warn(
                     "another process with this validator's keys has recovered up to round={}; this one first waits to see whether it signs",
                     rival.round());
             isContested = true;
             startPass(State.COLLECTING, 0);
+        } else if (holderCount >= context.cluster().getCommittee().getQuorumSize() - 1) {
+            claims.storeClaim(rival);
         }
     }
 

@@ -115,7 +115,8 @@ final class SigningClaims {
         }
     }
 
-    private void storeClaim(SigningClaim claim) {
+    /** Also takes over the claim of a process that will yield, which is then no rival after a restart either. */
+    void storeClaim(SigningClaim claim) {
         ownClaim = claim;
         recordClaim(claim);
         ByteWriter writer = new ByteWriter();

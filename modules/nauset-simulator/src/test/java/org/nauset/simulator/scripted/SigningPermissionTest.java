@@ -7,7 +7,9 @@ import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
@@ -22,6 +24,7 @@ import org.nauset.simulator.scenario.FaultAction;
 /** A second instance with the same keys, and the operator's mark. */
 class SigningPermissionTest {
     private static final int INDEX = 3;
+    private static final long CLAIM_NONCE = 1;
 
     /** The lie never starts. It only lets validator 3 fork without failing the checkers. */
     private ScriptedCluster cluster = new ScriptedCluster(script ->
@@ -76,6 +79,49 @@ class SigningPermissionTest {
     @Test
     void firstInstanceDoesNotSignAfterAnotherHasFinishedItsRecovery() {
         assertFirstInstanceWaitsAfterARecovery();
+    }
+
+    @Test
+    void instanceWhoseUnitsReachNoQuorumStopsSigningBeforeAClaimantStarts() {
+        assertSigningStopsAfterAClaim(RecoveryRequest.class::isInstance);
+    }
+
+    @Test
+    void instanceThatReachesNoQuorumStopsSigningBeforeAClaimantStarts() {
+        assertSigningStopsAfterAClaim(message -> message instanceof RecoveryRequest request && request.claim() != null);
+    }
+
+    @Test
+    void instanceWhoseUnitsReachAQuorumSignsThroughAClaimAndARestart() {
+        sendClaim(0, cluster.getStatus(0).quorumRound() + 1);
+        for (int stepIndex = 0; stepIndex < 10; stepIndex++) {
+            long round = cluster.getStatus(0).lastSignedRound();
+            cluster.runFor(1000);
+            assertThat(cluster.getStatus(0).lastSignedRound()).isGreaterThan(round);
+        }
+
+        cluster.stopValidator(0);
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+    }
+
+    /** Validator 0 receives all units. The claimant's repliers see none of its units, so the claimant may sign after 5 s. */
+    private void assertSigningStopsAfterAClaim(Predicate<PeerMessage> isDelivered) {
+        cluster = new ScriptedCluster(_ -> {});
+        cluster.waitForHeight(10);
+        cluster.dropDeliveries(delivery -> (delivery.sender() == 0 && !isDelivered.test(delivery.message()))
+                || (delivery.message() instanceof RecoveryReply reply && reply.nonce() == CLAIM_NONCE));
+        cluster.runFor(500);
+        sendClaim(0, cluster.getStatus(1).quorumRound() + 1);
+        cluster.runFor(4100);
+        long round = cluster.getStatus(0).lastSignedRound();
+
+        cluster.runFor(2000);
+
+        assertThat(cluster.getStatus(1).quorumRound()).isGreaterThan(round);
+        assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(round);
     }
 
     @Test
@@ -281,7 +327,7 @@ class SigningPermissionTest {
                 index,
                 round,
                 1);
-        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(1, claim, 0));
+        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(CLAIM_NONCE, claim, 0));
     }
 
     private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {

@@ -105,10 +105,6 @@ class SeededRunTest {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
-    /**
-     * In release 0.4.0, heights 44 and 45 stay unreadable offline in one data directory after flipped bytes and a restart. Later changes
-     * alter what the seed covers, so its passing proves no fix.
-     */
     @Test
     void repairsDataDirectoryAfterFlippedBytesAndRestart() {
         runSeeds(9_026_027, 9_026_027, WITH_FAULTS);

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,32 @@ class SyncPointTest extends StoreTestBase {
 
         assertThat(fixture.getStore().getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(20));
         assertThat(fixture.replayUnits(1)).hasSize(80);
+    }
+
+    /** A sync that crosses into the next segment leaves the sealed one's sync point below its last records. */
+    @Test
+    void offlineReaderFindsTheBlocksThatFollowDamageInASealedSegmentWithoutAnIndex() throws IOException {
+        openStore(TestStore.SETTINGS);
+        for (long height = 1; height < 60; height += 5) {
+            fixture.ledger.appendRounds(fixture.getStore(), height, height + 4);
+            fixture.syncStore();
+            fixture.advanceTime(100);
+        }
+        fixture.close();
+        for (long height = 1; height < 60; height += 5) {
+            if (!fixture.ledger.getBlock(height).entries().isEmpty()) {
+                dataDisk.flipPayloadBit(fixture.ledger.getBlock(height));
+            }
+        }
+        for (String name : dataDisk.listNames(".index")) {
+            dataDisk.deleteFile(name);
+        }
+
+        LogReader reader = LogReader.open(TestStore.SETTINGS, List.of(dataDisk));
+
+        for (long height = 2; height < 60; height += 5) {
+            assertThat(reader.readBlock(height)).as("height=%d", height).isNotNull();
+        }
     }
 
     @Test

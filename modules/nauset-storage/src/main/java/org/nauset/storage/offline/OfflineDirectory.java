@@ -263,7 +263,7 @@ public final class OfflineDirectory {
             try {
                 table = readIndexedTable(number);
             } catch (DamageException unusableIndex) {
-                table = FileScan.scanFile(files, number).getTable();
+                table = scanTable(number);
             }
             table = table.withBlocks(table.blocks().stream()
                     .filter(row -> row.sourceSegments().stream().allMatch(payloadNumbers::contains))
@@ -271,6 +271,12 @@ public final class OfflineDirectory {
             tables.put(number, table);
         }
         return table;
+    }
+
+    /** A sync that ends in a later segment leaves this one's sync point behind, above which damage would pass for a torn tail. */
+    private FileTable scanTable(long number) throws IOException {
+        return (number < numbers.getLast() ? FileScan.scanSealedFile(files, number) : FileScan.scanFile(files, number))
+                .getTable();
     }
 
     /** @throws DamageException also if a block file may have been replaced since it was indexed */

@@ -317,6 +317,7 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
                 || history.getProgress().needsRecord(state.progress())) {
             appendState();
         }
+        log.writeQueuedRecords();
         history.startSteps(nowMillis, isFull(), diskSpace.getFreeBytes());
     }
 

@@ -65,6 +65,17 @@ class LogStoreTest {
     }
 
     @Test
+    void offlineReaderSeesABlockForWhichNoSyncWasRequested() {
+        fixture.ledger.appendRounds(fixture.getStore(), 1, 1);
+
+        fixture.advanceTime(100);
+
+        assertThat(LogReader.open(TestStore.SETTINGS, List.of(new LocalDisk(directory)))
+                        .readBlock(1))
+                .isNotNull();
+    }
+
+    @Test
     void restoresEverythingAfterRestart() throws IOException {
         fixture.getStore().putSafetyRecord("fork/3", TestLedger.encodeLong(3));
         fixture.runRounds(1, 320);

@@ -35,7 +35,7 @@ public final class LogWriter {
 
     private record SyncWaiter(long totalBytes, Runnable onDurable) {}
 
-    /** Less than this waits for more records or a sync, because each write wakes a thread and starts a disk operation. */
+    /** Less than this waits for more records, a sync or the store's maintenance, because each write wakes a thread and starts a disk operation. */
     private static final int WAKE_UP_BYTES = 128 << 10;
 
     /** Records below this size are merged into one system call; copying a larger one would cost more than the call. */
@@ -146,6 +146,14 @@ public final class LogWriter {
             heldLocations.remove(location);
             scheduleWrite();
         };
+    }
+
+    /** Bounds how long an offline reader lacks a served block, while nothing requests a sync: at an observer, or in a pause. */
+    public void writeQueuedRecords() {
+        if (announcedBytes < appendedBytes) {
+            announcedBytes = appendedBytes;
+            scheduleWrite();
+        }
     }
 
     public void requestSync(Runnable onDurable) {

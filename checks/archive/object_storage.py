@@ -19,11 +19,10 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "reader"))
 sys.path.append(str(Path(__file__).resolve().parents[1] / "gateway"))
 
+import seaweedfs
 from deployment import NAUSET, Server, run_nauset, wait_until
 from reader_deployment import ReaderDeployment, create_payload
 
-ACCESS_KEY_ID = "test"
-SECRET_ACCESS_KEY = "test-secret"
 FILE_BLOCK_COUNT = 100
 BATCH_SIZE = 1000
 
@@ -43,36 +42,14 @@ class ArchivingDeployment(ReaderDeployment):
         self.archive_directory = self.config_file.with_name("archive")
 
     def start_object_store(self) -> Server:
-        directory = self.directory / "weed"
-        directory.mkdir()
-        credentials = [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]
-        identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
-        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-        ports = {
-            f"{service}.{kind}": self.allocate_port()
-            for service in ("master", "volume", "filer", "s3")
-            for kind in ("port", "port.grpc")
-        }
-        command: list[object] = ["weed", "server", f"-dir={directory}", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]
-        command += ["-master.telemetry=false", "-master.volumeSizeLimitMB=1024", "-volume.max=32", "-volume.minFreeSpace=0"]
-        command += ["-s3", "-s3.port.iceberg=0", f"-s3.config={directory}/s3.json"]
-        command += [f"-filer.localSocket={directory}/filer.sock", f"-s3.localSocket={directory}/s3.sock"]
-        command += [f"-{name}={port}" for name, port in ports.items()]
-        store = self.start_server(ports["s3.port"], command, signal.SIGKILL)
+        command, port = seaweedfs.prepare_server(self.directory / "weed", self.allocate_port)
+        store = self.start_server(port, [*command], signal.SIGKILL)
         self.bucket_url = f"http://127.0.0.1:{store.port}/history"
-        wait_until("the bucket exists", self.try_create_bucket)
+        wait_until("the bucket exists", lambda: seaweedfs.try_create_bucket(self.bucket_url))
         return store
 
-    def try_create_bucket(self) -> bool:
-        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--aws-sigv4", "aws:amz:us-east-1:s3", "--request", "PUT"]
-        command += ["--user", f"{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}", self.bucket_url]
-        return subprocess.run(command, capture_output=True).returncode == 0
-
     def write_credentials(self, secret_access_key: str) -> None:
-        temporary_file = self.config_file.with_name("s3.tmp")
-        temporary_file.touch(0o600)
-        temporary_file.write_text(f'access_key_id = "{ACCESS_KEY_ID}"\nsecret_access_key = "{secret_access_key}"\n')
-        temporary_file.replace(self.config_file.with_name("s3.toml"))
+        seaweedfs.write_credentials(self.config_file.with_name("s3.toml"), secret_access_key)
 
     def configure_validators(self) -> None:
         for config_file in self.cluster_directory.glob("validators/*/validator.toml"):
@@ -201,7 +178,7 @@ def main() -> None:
             run_nauset("validator", "init-archive", "--new-volume", "--config", deployment.config_file)
         with deployment.keep_ordering():
             wait_until("the refusal is reported", lambda: deployment.read_metric("object_store_failing") == 1)
-            deployment.write_credentials(SECRET_ACCESS_KEY)
+            deployment.write_credentials(seaweedfs.SECRET_ACCESS_KEY)
             wait_until("every local copy is deleted", lambda: deployment.is_released(file_count))
         check_equal("object_store_failing", deployment.read_metric("object_store_failing"), 0)
         if arguments.benchmark:

@@ -14,6 +14,12 @@ from typing import Any
 from http_payer import HttpPayer, send_request
 from releases import CURRENT, TIMEOUT_SECONDS, Program, check_contains, check_equal, run_nauset
 
+# While one of four validators is down, ordering needs each of the others.
+VALIDATOR_COUNT = 4
+# Above the ports of these validators and of an added one.
+DATABASE_PORT_OFFSET = 3 * (VALIDATOR_COUNT + 1)
+# One per validator for `submit`, three for HTTP gateways, and the last for an overlooked client.
+GATEWAY_COUNT = VALIDATOR_COUNT + 4
 POLL_SECONDS = 0.05
 LINES_PER_POLL = 5
 # At least 3 s of load, after which a stopped validator must download blocks.
@@ -65,6 +71,14 @@ class Cluster:
 
     def start_reader(self, release: str) -> None:
         self.readers[release] = Program(self.cleanups, f"reader-{release}", release, "tail --config reader.toml --from 0")
+
+    def start_clients(self, previous_release: str) -> None:
+        # Each release's gateways start at an early and at a late validator of the upgrade.
+        for index, release in enumerate([previous_release, CURRENT, previous_release, CURRENT]):
+            self.start_gateway(index, release)
+        self.start_reader(previous_release)
+        self.start_reader(CURRENT)
+        self.wait_for_receipts()
 
     def run_command(self, command: str, expected_error: str = "", release: str = CURRENT) -> str:
         """Returns all that it prints. With expected_error, it must fail and print that text."""
@@ -173,12 +187,16 @@ class Cluster:
                 check_equal("software_version", status["software_version"], version)
 
     def audit_validators(self) -> None:
-        """Stops them. Each must hold its whole chain, and have logged no error."""
-        for index in list(self.validators):
-            self.stop_validator(index)
+        """Stops them. Each must hold its whole chain."""
+        self.stop_validators()
         for directory in Path().glob("validators/?/data"):
             summary = run_nauset(CURRENT, f"audit verify --genesis genesis.json {directory}").splitlines()[-1]
             check_equal(f"first_height of directory={directory}", json.loads(summary)["first_height"], 1)
+
+    def stop_validators(self) -> None:
+        """None may have logged an error."""
+        for index in list(self.validators):
+            self.stop_validator(index)
         for log_file in Path().glob("validator-*.log"):
             errors = [line for line in log_file.read_text().splitlines() if " ERROR " in line or "malformed" in line]
             check_equal(f"{log_file} errors", errors, [])

@@ -13,8 +13,11 @@ COMMITS = {
     "0.1.0": "b74bec5471db529035eb612e7f178e1fd584b157",
     "0.2.0": "cbb17fb1de8739a4be1ce008e38c3ed1428383ae",
     "0.3.0": "d6b489fc60032144ea030011a384bca36fd23bb3",
+    "0.4.0": "970ee895dd3e5f63cf006992dcd586abc0115a6f",
 }
+# The last release before protocol version 4.
 PREVIOUS = "0.3.0"
+LATEST = "0.4.0"
 CURRENT = "current"
 PROTOCOL_VERSIONS = {"0.1.0": 1, "0.2.0": 2, PREVIOUS: 3, CURRENT: 4}
 TIMEOUT_SECONDS = 300

@@ -6,76 +6,29 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from http_payer import THREAD_COUNT, HttpPayer, send_request
-from loaded_cluster import Cluster
+from http_gateway import HttpGateway, start_database
+from loaded_cluster import GATEWAY_COUNT, VALIDATOR_COUNT, Cluster
 from releases import (
     COMMITS,
     CURRENT,
+    LATEST,
     PREVIOUS,
     PROTOCOL_VERSIONS,
-    REPOSITORY_ROOT,
-    Program,
     build_releases,
     check_contains,
     check_equal,
     run_nauset,
 )
+from storage_upgrade import run_storage_upgrade
 
-# While one of four validators is down, ordering needs each of the others.
-VALIDATOR_COUNT = 4
 ADDED_INDEX = VALIDATOR_COUNT
 REMOVED_INDEX = 3
 REPLACED_INDEX = 2
-DATABASE_PORT_OFFSET = 3 * (ADDED_INDEX + 1)
-# One per validator for `submit`, three for HTTP gateways, and the last for an overlooked client.
-GATEWAY_COUNT = VALIDATOR_COUNT + 4
-
-
-class HttpGateway:
-    """One journal, its instances of the previous and the current release, and the application that pays through them."""
-
-    def __init__(self, cluster: Cluster, name: str, index: int, options: str = ""):
-        self.cluster = cluster
-        self.name = name
-        self.has_sqlite_journal = "--journal-url" not in options
-        self.command = f"gateway serve --config gateways/{VALIDATOR_COUNT + index}.toml --state-dir state-{name} {options}"
-        first_port = cluster.base_port + DATABASE_PORT_OFFSET + 1 + 2 * index
-        self.ports = {PREVIOUS: first_port, CURRENT: first_port + 1}
-        self.previous_instance = self.start_instance(PREVIOUS)
-        self.wait_for_status_code(PREVIOUS, 200)
-        self.payer = HttpPayer(cluster.cleanups, name, list(self.ports.values()), Path(f"state-{name}/token"))
-        cluster.payers.append(self.payer)
-
-    def start_instance(self, release: str) -> Program:
-        command = f"{self.command} --listen 127.0.0.1:{self.ports[release]}"
-        return Program(self.cluster.cleanups, f"{self.name}-{release}", release, command)
-
-    def stop_instance(self, instance: Program) -> None:
-        instance.process.terminate()
-        self.cluster.wait_for_exit(instance, None)
-
-    def wait_for_status_code(self, release: str, code: int, text: str = "") -> None:
-        def has_response() -> bool:
-            actual_code, body = send_request(self.ports[release], "GET", "/readyz")
-            return actual_code == code and text in body
-
-        self.cluster.wait_until(f"/readyz of {self.name}-{release} has status_code={code} and text={text!r}", has_response)
-
-    def wait_for_receipts(self) -> None:
-        count = len(self.payer.receipts) + 3 * THREAD_COUNT
-        self.cluster.wait_until(f"{self.name} has receipt_count={count}", lambda: len(self.payer.receipts) >= count)
-
-    def count_migrated_payments(self, start_height: int) -> int:
-        """Those that the previous release saved, and that became final above start_height."""
-        keys = [key for key, port in self.payer.accepting_ports.copy().items() if port == self.ports[PREVIOUS]]
-        self.cluster.wait_until(f"{self.name} has paid its pending keys", lambda: all(key in self.payer.receipts for key in keys))
-        return sum(self.payer.receipts[key]["height"] > start_height for key in keys)
 
 
 def read_files(directory: str) -> dict[Path, bytes]:
@@ -124,27 +77,6 @@ def activate_without_last_validator(cluster: Cluster) -> None:
     cluster.start_validator(index, CURRENT)
     cluster.wait_until_ready(index)
     cluster.restart_validator(index, PREVIOUS)
-
-
-def start_database(cluster: Cluster) -> str:
-    """Returns the journal URL."""
-    port = cluster.base_port + DATABASE_PORT_OFFSET
-    with open("database.log", "w") as log:
-        database = subprocess.Popen([REPOSITORY_ROOT / "scripts/run-postgres", "database", str(port)], stdout=log, stderr=log)
-    cluster.cleanups.callback(database.wait)
-    cluster.cleanups.callback(database.send_signal, signal.SIGQUIT)
-    command = ["pg_isready", "--quiet", "-h", "127.0.0.1", "-p", str(port)]
-    cluster.wait_until("PostgreSQL accepts connections", lambda: subprocess.run(command).returncode == 0)
-    return f"jdbc:postgresql://127.0.0.1:{port}/postgres?user=nauset"
-
-
-def start_clients(cluster: Cluster) -> None:
-    # Each release's gateways start at an early and at a late validator of the upgrade.
-    for index, release in enumerate([PREVIOUS, CURRENT, PREVIOUS, CURRENT]):
-        cluster.start_gateway(index, release)
-    cluster.start_reader(PREVIOUS)
-    cluster.start_reader(CURRENT)
-    cluster.wait_for_receipts()
 
 
 def upgrade_validators_with_failures(cluster: Cluster) -> None:
@@ -275,13 +207,13 @@ def check_refusals(cluster: Cluster) -> None:
 
 def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
     run_earlier_releases(cluster, earlier_releases)
-    sqlite = HttpGateway(cluster, "sqlite", 0)
-    postgresql = HttpGateway(cluster, "postgresql", 1, f"--journal-url {start_database(cluster)}")
-    start_clients(cluster)
+    sqlite = HttpGateway(cluster, PREVIOUS, "sqlite", 0)
+    postgresql = HttpGateway(cluster, PREVIOUS, "postgresql", 1, f"--journal-url {start_database(cluster)}")
+    cluster.start_clients(PREVIOUS)
     if earlier_releases == [PREVIOUS]:
         upgrade_validators_with_failures(cluster)
         upgrade_clients(cluster)
-        sqlite_with_standby = HttpGateway(cluster, "sqlite-with-standby", 2)
+        sqlite_with_standby = HttpGateway(cluster, PREVIOUS, "sqlite-with-standby", 2)
         activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[sqlite_with_standby, postgresql])
         check_downgrade_is_refused(cluster)
         reconfigure_cluster(cluster)
@@ -303,18 +235,22 @@ def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
 def run_command() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--from-release", choices=COMMITS, default=PREVIOUS, help="the release that creates the cluster")
-    parser.add_argument("--base-port", type=int, default=17300, help="the first of 22 ports")
+    parser.add_argument("--base-port", type=int, default=17300, help="the first of 30 ports")
     arguments = parser.parse_args()
-    earlier_releases = list(COMMITS)[list(COMMITS).index(arguments.from_release) :]
+    earlier_releases = list(COMMITS)[list(COMMITS).index(arguments.from_release) : -1]
     os.environ["NAUSET_AOT_CACHE_DIR"] = ""
     # Fifteen short-lived JVMs may share two cores.
     os.environ["NAUSET_JAVA_OPTS"] = "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
-    build_releases([*earlier_releases, CURRENT])
+    build_releases([*(earlier_releases or [LATEST]), CURRENT])
     directory = tempfile.mkdtemp(prefix="nauset-upgrade-")
     print(f"a failure keeps the logs in directory={directory}", flush=True)
     os.chdir(directory)
     with ExitStack() as cleanups:
-        run_upgrade(Cluster(cleanups, arguments.base_port), earlier_releases)
+        cluster = Cluster(cleanups, arguments.base_port)
+        if arguments.from_release == LATEST:
+            run_storage_upgrade(cluster)
+        else:
+            run_upgrade(cluster, earlier_releases)
     shutil.rmtree(directory)
 
 

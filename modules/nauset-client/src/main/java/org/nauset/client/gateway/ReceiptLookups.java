@@ -264,7 +264,7 @@ final class ReceiptLookups implements LookupConnection.Listener {
         if (connectionsByIndex.isEmpty() && lookupsBySequence.isEmpty()) {
             orderSeed = ports.getRandom().nextLong();
         }
-        return directory.listValidators(ports.getIdentity().memberIndex(), new Random(orderSeed)).stream()
+        return directory.listHolders(ports.getIdentity().memberIndex(), new Random(orderSeed)).stream()
                 .sorted(Comparator.<Integer, Boolean>comparing(index -> index != firstValidatorIndex)
                         .thenComparing(index -> index != primaryIndex))
                 .toList();

@@ -36,7 +36,7 @@ abstract class StatusQuery implements QuorumQuery.Transport {
         committee = directory.getCommittee();
         query = new QuorumQuery<>(
                 committee,
-                directory.listValidators(
+                directory.listHolders(
                         ports.getIdentity().memberIndex(),
                         new Random(ports.getRandom().nextLong())),
                 new CompletionRule<>(firstCount, Integer.MAX_VALUE, (validatorIndex, exchange) -> null),

@@ -26,6 +26,7 @@ import org.nauset.client.fake.ScriptedClusterPorts;
 import org.nauset.client.fake.ScriptedClusterPorts.Fault;
 import org.nauset.client.gateway.Outcome.Status;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
@@ -164,6 +165,26 @@ class GatewayHistoryTest {
         assertThat(ordinals).containsExactly(0L);
         assertThat(gateway.waitForTermination()).isDone();
         assertThat(submissions).allMatch(submission -> submission.outcome().isCompletedExceptionally());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, NONE", "1, NONE", "0, DOWN", "1, DOWN"})
+    void asksAnAbsentValidatorForAPrunedReceipt(long nextOrdinal, Fault absentFault) {
+        addPayments(0, 1);
+        ports.setCommittee(new ProposalBuilder(ports.getCommittee(), 0)
+                .setAbsentMembers(List.of(15))
+                .build()
+                .committee());
+        ports.setFault(Fault.PRUNED, 0, 15);
+        ports.setFault(absentFault, 15, 16);
+        Gateway gateway = openGateway(new GatewayStart(nextOrdinal, 1, Map.of(), Set.of()));
+        List<Submission> submissions = List.of(gateway.submit(0, PAYLOAD));
+        if (absentFault == Fault.NONE) {
+            assertThat(runForStatuses(submissions)).containsExactly(Status.FINAL);
+        } else {
+            assertThatThrownBy(() -> runForStatuses(submissions))
+                    .hasMessageContainingAll("UNAVAILABLE:", "validatorIndexes=[15]");
+        }
     }
 
     /** With a start ordinal of 0, the receipt stream needs the receipt; otherwise a lookup does. */

@@ -18,16 +18,19 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.SessionChannel.Instruction;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.SessionId;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.version.ProtocolRules;
 
@@ -160,6 +163,27 @@ final class SessionChannelTest {
                 .extracting(EntryLeaf::ordinal)
                 .containsExactlyElementsOf(
                         LongStream.rangeClosed(retainedOrdinal, 20).boxed().toList());
+    }
+
+    @Test
+    void continuesAtAnOrdinalThatOnlyAnAbsentValidatorRetains() {
+        LongStream.range(0, 4).forEach(index -> cluster.openSession(0));
+        EpochProof proof = cluster.createEpochProof(
+                new ProposalBuilder(cluster.getContext().getCommittee(), 0)
+                        .setAbsentMembers(List.of(3))
+                        .build(),
+                4);
+        for (FakeValidator validator : cluster.getValidators()) {
+            validator.setEpochProofs(proof);
+            validator.setFirstRetainedPosition(4);
+        }
+        cluster.getValidator(3).setFirstRetainedPosition(2);
+        openChannel(0);
+
+        waitUntil(() -> !prunedReports.isEmpty());
+        startSession();
+
+        assertThat(leaves).extracting(EntryLeaf::ordinal).containsExactly(2L, 3L, 4L);
     }
 
     @Test

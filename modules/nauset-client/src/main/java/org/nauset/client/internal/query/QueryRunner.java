@@ -91,9 +91,13 @@ public final class QueryRunner {
             QuerySchedule schedule,
             Supplier<String> failureMessage) {
         NetworkTransport<R> transport = new NetworkTransport<>(request);
+        int memberIndex = credentials.getCaller().memberIndex();
         QuorumQuery<R, T> query = new QuorumQuery<>(
                 getCommittee(),
-                directory.listValidators(credentials.getCaller().memberIndex(), ThreadLocalRandom.current()),
+                // An absent validator can supply a reply that proves itself, but belongs to no quorum.
+                rule.minReplyCount() == 1
+                        ? directory.listHolders(memberIndex, ThreadLocalRandom.current())
+                        : directory.listValidators(memberIndex, ThreadLocalRandom.current()),
                 rule,
                 schedule,
                 transport,

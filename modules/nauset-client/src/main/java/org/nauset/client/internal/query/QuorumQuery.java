@@ -90,7 +90,7 @@ public final class QuorumQuery<R, T> {
     /** Found or Absent. */
     private @Nullable QueryResult<T> provenResult;
 
-    /** @param validatorIndexes every validator of committee that is not absent, in order of preference */
+    /** @param validatorIndexes in order of preference. A member of committee that it omits prevents the result Pruned. */
     public QuorumQuery(
             Committee committee,
             List<Integer> validatorIndexes,
@@ -256,7 +256,7 @@ public final class QuorumQuery<R, T> {
         ClientException pruned = prunedAnswers.values().stream()
                 .min(Comparator.comparingLong(error -> error.getError().getFirstRetainedPosition()))
                 .orElseThrow();
-        return possibleHolders.isEmpty()
+        return listUnansweredIndexes().isEmpty()
                 ? new QueryResult.Pruned<>(pruned)
                 : new QueryResult.Unavailable<>(ClientException.createPrunedAtQuorum(
                         describeRetention() + " (" + pruned.getError().getMessage() + ")"));
@@ -264,12 +264,17 @@ public final class QuorumQuery<R, T> {
 
     private String describeRetention() {
         return "%s validators have deleted the data, but validatorIndexes=%s have not answered and may still hold it"
-                .formatted(
-                        prunedAnswers.size(),
-                        listPossibleHolders().stream()
-                                .map(holder -> holder.index)
-                                .sorted()
-                                .toList());
+                .formatted(prunedAnswers.size(), listUnansweredIndexes());
+    }
+
+    /** The members, asked or not, that have not denied having the data. */
+    private List<Integer> listUnansweredIndexes() {
+        return committee.listMemberIndexes().stream()
+                .filter(index -> {
+                    ValidatorState validator = validators.get(index);
+                    return validator == null || !validator.lacksData;
+                })
+                .toList();
     }
 
     /** Returns when the request times out, or the next one is due. */

@@ -159,7 +159,7 @@ final class RetentionSearch implements QuorumQuery.Transport {
         // The reporting validators are responsive, and each answer adds two validators.
         List<Integer> validators =
                 directory
-                        .listValidators(
+                        .listHolders(
                                 ports.getIdentity().memberIndex(),
                                 new Random(ports.getRandom().nextLong()))
                         .stream()

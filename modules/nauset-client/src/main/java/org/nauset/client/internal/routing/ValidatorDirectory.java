@@ -8,7 +8,7 @@ import java.util.Random;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 
-/** The validators of one epoch, and the order in which a client tries them. Absent ones are left out. Immutable. */
+/** The validators of one epoch, and the order in which a client tries them. Only {@link #listHolders} has the absent ones. Immutable. */
 public final class ValidatorDirectory {
     private final Committee committee;
     private final List<Integer> preferredValidators;
@@ -68,6 +68,18 @@ public final class ValidatorDirectory {
                 .forEach(validators::add);
         Collections.shuffle(validators.subList(preferred.size(), validators.size()), random);
         return validators;
+    }
+
+    /** Every validator that may hold history: {@link #listValidators}, then the absent ones, which follow the blocks if they run. */
+    public List<Integer> listHolders(int memberIndex, Random random) {
+        List<Integer> holders = new ArrayList<>(listValidators(memberIndex, random));
+        if (!usesObserver) {
+            committee.members().stream()
+                    .filter(Member::isAbsent)
+                    .map(Member::memberIndex)
+                    .forEach(holders::add);
+        }
+        return holders;
     }
 
     /** The validator with the next higher index, or else the one with the lowest. */

@@ -9,7 +9,6 @@ import org.nauset.client.internal.query.QueryResult;
 import org.nauset.client.internal.query.QuerySchedule;
 import org.nauset.client.internal.query.QuorumQuery;
 import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
@@ -37,7 +36,7 @@ final class PositionSearch implements QuorumQuery.Transport {
             Committee current = committee.get();
             query = new QuorumQuery<>(
                     current,
-                    current.listRecipients().stream().map(Member::memberIndex).toList(),
+                    current.listMemberIndexes(),
                     CompletionRule.acceptFirstReply(Integer.MAX_VALUE),
                     QuerySchedule.createBroadcast(QuerySchedule.NEVER, Integer.MAX_VALUE),
                     this,

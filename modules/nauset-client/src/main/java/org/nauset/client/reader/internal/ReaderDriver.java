@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -11,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -119,7 +121,7 @@ public final class ReaderDriver implements AutoCloseable {
         selector = pinnedIndex != null
                 ? SourceSelector.createPinned(fromPosition, new Port(), new SplittableRandom())
                 : new SourceSelector(
-                        context.listValidators(credentials),
+                        listHolders(),
                         countPreferred(),
                         directory.getCommittee().getFaultBound(),
                         fromPosition,
@@ -267,7 +269,7 @@ public final class ReaderDriver implements AutoCloseable {
         if (pinnedIndex == null && !directory.equals(previous)) {
             search.reset();
             selector.changeValidators(
-                    context.listValidators(credentials),
+                    listHolders(),
                     countPreferred(),
                     directory.getCommittee().getFaultBound(),
                     index -> directory.isUnchanged(index, previous));
@@ -281,6 +283,10 @@ public final class ReaderDriver implements AutoCloseable {
             }
         });
         reportConclusion(search.runStep());
+    }
+
+    private List<Integer> listHolders() {
+        return directory.listHolders(credentials.getCaller().memberIndex(), ThreadLocalRandom.current());
     }
 
     private int countPreferred() {

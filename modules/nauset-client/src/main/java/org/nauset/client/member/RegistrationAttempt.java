@@ -66,7 +66,7 @@ final class RegistrationAttempt {
     /** Completes with the verified receipt. Fails with NOT_FOUND if the validator knows no revocation, or REVOKED if it lacks the receipt. */
     static CompletableFuture<Receipt> requestRevocation(
             ClientContext context, ValidatorConnection connection, Digest clientId) {
-        return callGetGateway(connection, clientId).thenCompose(reply -> {
+        return callGetGateway(connection, clientId, false).thenCompose(reply -> {
             if (reply.hasRevocation()) {
                 return connection.verifyReceipt(
                         context,
@@ -83,8 +83,9 @@ final class RegistrationAttempt {
     }
 
     private static CompletableFuture<GatewayRegistration> callGetGateway(
-            ValidatorConnection connection, Digest clientId) {
+            ValidatorConnection connection, Digest clientId, boolean requiresReceipt) {
         GetGatewayRequest request = GetGatewayRequest.newBuilder()
+                .setRequiresReceipt(requiresReceipt)
                 .setClientId(ApiMessages.toByteString(clientId.toBytes()))
                 .build();
         return connection.callUnary(NausetGrpc.getGetGatewayMethod(), request, TIMEOUT);
@@ -99,7 +100,7 @@ final class RegistrationAttempt {
     }
 
     private CompletableFuture<Receipt> requestRegistration() {
-        return callGetGateway(connection, envelope.getClientId())
+        return callGetGateway(connection, envelope.getClientId(), false)
                 .exceptionallyCompose(
                         failure -> failure instanceof ClientException error && error.getCode() == ErrorCode.NOT_FOUND
                                 ? CompletableFuture.completedFuture(GatewayRegistration.getDefaultInstance())
@@ -118,7 +119,7 @@ final class RegistrationAttempt {
                     leaf -> leaf.kind() == kind && leaf.clientId().equals(envelope.getClientId()));
         }
         if (isRevoked || (kind == EntryKind.ENROLMENT && !reply.getIdentity().isEmpty())) {
-            return ++pollsWithoutReceipt < MAX_POLLS_WITHOUT_RECEIPT ? pollRegistration() : explainMissingReceipt(kind);
+            return ++pollsWithoutReceipt < MAX_POLLS_WITHOUT_RECEIPT ? pollRegistration() : requestMissingReceipt(kind);
         }
         ClientException error = rejection.get();
         if (error != null) {
@@ -130,17 +131,22 @@ final class RegistrationAttempt {
         return pollRegistration();
     }
 
-    private CompletableFuture<Receipt> explainMissingReceipt(EntryKind finalKind) {
+    /** Only the validator can tell a deleted receipt from one that is uncertified or unreadable. */
+    private CompletableFuture<Receipt> requestMissingReceipt(EntryKind finalKind) {
         String state = "clientId=" + envelope.getClientId()
                 + (finalKind == EntryKind.REVOCATION ? " is revoked" : " is enrolled");
         if (finalKind != envelope.getKind()) {
             throw createError(ErrorCode.REVOKED, state);
         }
-        return connection.requestStatus(TIMEOUT).thenApply(status -> {
-            throw status.getFirstRetainedPosition() > 0
-                    ? createError(ErrorCode.PRUNED, state + ", but retention has deleted the receipt")
-                    : createError(ErrorCode.UNAVAILABLE, state + ", but this validator has not stored the receipt yet");
-        });
+        if (pollsWithoutReceipt > MAX_POLLS_WITHOUT_RECEIPT) {
+            throw createError(ErrorCode.UNAVAILABLE, state + ", but this validator does not supply the receipt");
+        }
+        return callGetGateway(connection, envelope.getClientId(), true)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof ClientException error
+                                ? error.withMessagePrefix(state + ", but its receipt is missing: ")
+                                : failure))
+                .thenCompose(this::handleRegistration);
     }
 
     private ClientException createError(ErrorCode code, String message) {

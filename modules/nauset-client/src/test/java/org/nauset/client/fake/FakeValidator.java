@@ -507,6 +507,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     @Override
     public void getGateway(GetGatewayRequest request, StreamObserver<GatewayRegistration> responses) {
         Digest clientId = Digest.decode(ApiMessages.toBytes(request.getClientId()));
+        if (request.getRequiresReceipt() && isRegistrationPruned(clientId)) {
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+            return;
+        }
         replyOnce(
                 responses,
                 () -> Optional.ofNullable(ledger.findClient(clientId))
@@ -608,6 +612,15 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                 .addResults(
                         ApiMessages.createRejection(envelope, disposition, ApiErrors.createError(code, "test", 100)))
                 .build());
+    }
+
+    private boolean isRegistrationPruned(Digest clientId) {
+        synchronized (ledger) {
+            return ledger.findClient(clientId).receipts.stream()
+                    .map(Receipt::leaf)
+                    .filter(leaf -> leaf.kind().isRegistration())
+                    .allMatch(leaf -> leaf.position() < firstRetainedPosition);
+        }
     }
 
     private boolean rejectPruned(StreamObserver<?> responses, Predicate<EntryLeaf> isRequested) {

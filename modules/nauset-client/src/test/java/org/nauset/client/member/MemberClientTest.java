@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClusterClient;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.GatewayStart;
@@ -46,6 +48,27 @@ class MemberClientTest {
                     .hasMessageContaining("is revoked");
             assertThatThrownBy(() -> member.enrolClient(identity, FakeCluster.TIMEOUT))
                     .hasMessageStartingWith("REVOKED");
+        }
+    }
+
+    @Test
+    void doesNotReportAnUncertifiedRevocationAsPruned() throws IOException {
+        try (FakeCluster cluster = new FakeCluster(4, 1)) {
+            cluster.openSession(0);
+            AtomicInteger withheldCount = new AtomicInteger();
+            for (FakeValidator validator : cluster.getValidators()) {
+                validator.setFirstRetainedPosition(1);
+                // More polls than one pass over the validators makes.
+                validator.setStaleEnvelopeFilter(reply -> reply.hasRevocation() && withheldCount.incrementAndGet() <= 30
+                        ? reply.clearRevocation()
+                        : reply);
+            }
+            MemberClient member = new MemberClient(cluster.getContext(), cluster.getMemberCredentials(0));
+            ClientIdentity identity =
+                    cluster.getGatewayCredentials(0).getCaller().toIdentity();
+
+            assertThat(member.revokeClient(identity, FakeCluster.TIMEOUT).leaf().position())
+                    .isOne();
         }
     }
 

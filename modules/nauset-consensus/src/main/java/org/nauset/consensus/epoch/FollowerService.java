@@ -39,12 +39,7 @@ final class FollowerService {
     void handleBlockRequest(int memberIndex, BlockRequest request) {
         long lastHeight = directory.getLastReadableHeight(memberIndex);
         if (lastHeight > 0 && !directory.isMuted(memberIndex)) {
-            int blockCount = Math.clamp(lastHeight - request.firstHeight(), -1, request.blockCount() - 1) + 1;
-            getServer()
-                    .handleBlockRequest(
-                            memberIndex,
-                            new BlockRequest(
-                                    request.requestId(), request.firstHeight(), request.firstEntryIndex(), blockCount));
+            getServer().handleBlockRequest(memberIndex, request.limitHeight(lastHeight));
         }
     }
 

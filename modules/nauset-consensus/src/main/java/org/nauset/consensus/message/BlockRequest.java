@@ -18,6 +18,12 @@ public record BlockRequest(long requestId, long firstHeight, int firstEntryIndex
                 reader.readCount("blockCount", MAX_BLOCK_COUNT));
     }
 
+    /** The request for those of its blocks that are at most lastHeight, which may be none. */
+    public BlockRequest limitHeight(long lastHeight) {
+        return new BlockRequest(
+                requestId, firstHeight, firstEntryIndex, Math.clamp(lastHeight - firstHeight, -1, blockCount - 1) + 1);
+    }
+
     @Override
     public Type getType() {
         return Type.BLOCK_REQUEST;

@@ -95,8 +95,12 @@ final class AccessInterceptor implements ServerInterceptor {
     private final TrafficCounters counters;
 
     AccessInterceptor(
-            ApiContext context, ConnectionTable connections, ApiResources resources, TrafficCounters counters) {
-        authenticator = new CallerAuthenticator(context, counters);
+            ApiContext context,
+            StalenessCheck staleness,
+            ConnectionTable connections,
+            ApiResources resources,
+            TrafficCounters counters) {
+        authenticator = new CallerAuthenticator(context, staleness, counters);
         this.resources = resources;
         this.counters = counters;
         this.context = context;

@@ -58,6 +58,13 @@ public record ApiContext(
                 || getCommittee().findMember(session.caller().memberIndex()) == null;
     }
 
+    /** Call it after a read: a query may wait in a queue, and the check then covers every block that it has read. */
+    void checkReaderAccess(CallSession session) throws RefusalException {
+        if (session.caller().role() == CallerRole.READER && isRevoked(session)) {
+            throw new RefusalException(session.createRevokedError());
+        }
+    }
+
     /** Such a reader may finish its member's inbox, or the last payments to that member would stay unknown to it. */
     boolean isReaderOfRemovedMember(CallSession session) {
         return session.caller().role() == CallerRole.READER

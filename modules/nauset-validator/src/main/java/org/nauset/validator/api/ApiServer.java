@@ -60,7 +60,7 @@ public final class ApiServer implements BlockListener, AutoCloseable {
     private final ApiResources resources;
     private final ServiceExecutors executors;
     private final ConnectionTable connections;
-    private final NausetService service;
+    private final StalenessCheck staleness;
     private final Server server;
 
     /**
@@ -83,7 +83,8 @@ public final class ApiServer implements BlockListener, AutoCloseable {
         connections = new ConnectionTable(limits, resources, executors);
         feed = new BlockFeed(context);
         BufferBudget bufferBudget = new BufferBudget(resources);
-        service = new NausetService(context, feed, executors);
+        staleness = new StalenessCheck(context);
+        NausetService service = new NausetService(context, feed, executors, staleness);
         ChannelFactory<ServerChannel> channelFactory = new ReflectiveChannelFactory<>(channelType);
         server = NettyServerBuilder.forAddress(listenAddress)
                 .channelFactory(() -> {
@@ -114,14 +115,14 @@ public final class ApiServer implements BlockListener, AutoCloseable {
                 .addStreamTracerFactory(bufferBudget)
                 // The interceptor that is added last runs first.
                 .intercept(bufferBudget)
-                .intercept(new AccessInterceptor(context, connections, resources, counters))
+                .intercept(new AccessInterceptor(context, staleness, connections, resources, counters))
                 .build();
     }
 
     /** Binds the listen address. */
     public void start() throws IOException {
         resources.setLimits(limits, context.getCommittee().getValidatorCount());
-        service.recordStart();
+        staleness.recordStart();
         server.start();
     }
 

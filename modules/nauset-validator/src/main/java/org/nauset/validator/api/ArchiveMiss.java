@@ -90,8 +90,8 @@ final class ArchiveMiss {
     }
 
     /**
-     * Returns the error to report if the next lookup also misses, or null to keep waiting. Call it before that lookup,
-     * or a block that becomes visible in between would be reported as deleted.
+     * Returns the cause of a miss, or null to keep waiting. Call it before the lookup, or a block that becomes visible in between
+     * would be reported as deleted, and pass the result to {@link #confirmError} afterwards.
      */
     @Nullable
     ApiError findError() {
@@ -113,6 +113,21 @@ final class ArchiveMiss {
                     .build();
         }
         return archive.getFirstRetainedPosition() > 0 ? createPrunedError(archive) : null;
+    }
+
+    /**
+     * Returns the error for a lookup that has missed, or null to keep waiting. The lookup may be the first to find a block
+     * unreadable, so PRUNED must hold both before and after it.
+     *
+     * @param earlierError the result of {@link #findError} before the lookup
+     * @param position what the index has found, or NOT_FOUND
+     */
+    @Nullable
+    ApiError confirmError(@Nullable ApiError earlierError, long position) {
+        if (earlierError == null || earlierError.getCode() != ErrorCode.PRUNED) {
+            return earlierError;
+        }
+        return position == BlockArchive.NOT_FOUND ? findError() : createPositionError(archive, position);
     }
 
     /** The lowest missing height that this validator expects to store. */

@@ -1,19 +1,12 @@
 package org.nauset.validator.api;
 
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.BlockArchive;
-import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Digest;
-import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
-import org.nauset.protocol.grpc.GatewayRegistration;
-import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.validator.api.ClientDirectory.ClientState;
 
 /** The lookups behind the unary calls. They may block on the disk. */
@@ -82,30 +75,5 @@ final class ArchiveQueries {
     private static boolean hasBlocksAfter(ApiContext context, BlockHeader header) {
         return context.archive().findMissingHeight(header.height() + 1)
                 > Math.max(header.height() + 1, context.getStatus().core().certifiedHeight());
-    }
-
-    static GatewayRegistration readRegistration(ApiContext context, Caller caller, Digest clientId)
-            throws RefusalException {
-        ClientState client = findClient(context, clientId);
-        HistoryService.checkAccess(caller, client.identity().memberIndex());
-        if (!client.isRevoked()) {
-            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
-        }
-        GatewayRegistration.Builder registration = GatewayRegistration.newBuilder()
-                .setIdentity(ApiMessages.toByteString(client.identity().encode()))
-                .setIsRevoked(client.isRevoked());
-        findRegistration(context.archive(), clientId, 0, EntryKind.ENROLMENT).ifPresent(registration::setEnrolment);
-        if (client.isRevoked()) {
-            findRegistration(context.archive(), clientId, client.nextOrdinal() - 1, EntryKind.REVOCATION)
-                    .ifPresent(registration::setRevocation);
-        }
-        return registration.build();
-    }
-
-    private static Optional<ReceiptBatch> findRegistration(
-            BlockArchive archive, Digest clientId, long ordinal, EntryKind kind) {
-        return Optional.ofNullable(findReceipt(archive, archive.findPositionByOrdinal(clientId, ordinal)))
-                .filter(receipt -> receipt.leaf().kind() == kind)
-                .map(receipt -> ApiMessages.encodeReceipts(List.of(receipt)));
     }
 }

@@ -83,6 +83,14 @@ final class BlockFeed implements AutoCloseable {
                 : context.archive().readBlock(context.getStatus().core().certifiedHeight());
     }
 
+    /** The feed has a block before the status does, but it misses a snapshot. */
+    long getCertifiedHeight() {
+        CertifiedBlock newest = newestBlock;
+        return Math.max(
+                newest == null ? 0 : newest.getHeight(),
+                context.getStatus().core().certifiedHeight());
+    }
+
     /** The position after the last certified entry. */
     long getEndPosition() {
         CertifiedBlock newest = newestBlock;

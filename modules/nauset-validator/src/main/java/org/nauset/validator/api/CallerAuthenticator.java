@@ -20,9 +20,11 @@ import org.nauset.validator.api.fairness.Account;
 /** Checks a call's token, and that its key is enrolled. */
 final class CallerAuthenticator {
     private final ApiContext context;
+    private final StalenessCheck staleness;
     private final TrafficCounters counters;
 
-    CallerAuthenticator(ApiContext context, TrafficCounters counters) {
+    CallerAuthenticator(ApiContext context, StalenessCheck staleness, TrafficCounters counters) {
+        this.staleness = staleness;
         this.counters = counters;
         this.context = context;
     }
@@ -126,13 +128,15 @@ final class CallerAuthenticator {
         session.connection().recordBadSignature();
         // A validator outside the committee misses enrolments.
         checkMembership();
-        if (context.isObserver()) {
-            RefusalException.throwIfPresent(context.getStatus().findStalenessError());
+        String description = "this validator knows no key with role=" + caller.role() + ", memberIndex="
+                + caller.memberIndex() + " and publicKey=" + caller.publicKey().toHex();
+        if (staleness.findError() != null) {
+            throw new RefusalException(ServiceStatus.createUnavailableError(
+                    description + ", but it is not up to date, and may lack the enrolment"));
         }
         throw new RefusalException(ApiErrors.createError(
                 ErrorCode.NOT_ENROLLED,
-                "this validator knows no key with role=" + caller.role() + ", memberIndex=" + caller.memberIndex()
-                        + " and publicKey=" + caller.publicKey().toHex()
+                description
                         + (isMember
                                 ? " in epoch=" + context.getCommittee().epoch()
                                 : "; its member must enrol it first"),

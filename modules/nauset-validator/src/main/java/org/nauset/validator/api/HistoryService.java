@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
@@ -113,7 +114,7 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
         TimeSearch search;
         try {
             search = TimeSearch.searchBlocks(
-                    archive.getStoredHeights(),
+                    archive.getStoredHeights().intersect(LongRanges.of(1, feed.getCertifiedHeight())),
                     height -> Optional.ofNullable(archive.readBlock(height))
                             .orElseThrow()
                             .checkpoint(),
@@ -149,8 +150,12 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
 
     private <T> void runQuery(StreamObserver<T> observer, Query<T> query) {
         ResponseStream<T> responses = new ResponseStream<>(observer);
-        Caller caller = responses.getSession().caller();
-        new CallStep(context, executor, responses, () -> responses.sendOnlyMessage(query.computeResponse(caller)))
+        CallSession session = responses.getSession();
+        new CallStep(context, executor, responses, () -> {
+                    T response = query.computeResponse(session.caller());
+                    context.checkReaderAccess(session);
+                    responses.sendOnlyMessage(response);
+                })
                 .requestStep();
     }
 

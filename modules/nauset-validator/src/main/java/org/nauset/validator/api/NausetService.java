@@ -10,10 +10,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.InboxProof;
@@ -64,6 +62,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     }
 
     private final ApiContext context;
+    private final StalenessCheck staleness;
     private final BlockFeed feed;
     private final GatewayClaims claims = new GatewayClaims(Ticker.systemTicker());
     private final ServiceExecutors executors;
@@ -71,18 +70,12 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     /** One per event loop. */
     private final Map<Executor, VerificationBudget> verificationBudgets = new ConcurrentHashMap<>();
 
-    /** The last round that this validator had signed when it started. */
-    private volatile long startRound;
-
-    NausetService(ApiContext context, BlockFeed feed, ServiceExecutors executors) {
+    NausetService(ApiContext context, BlockFeed feed, ServiceExecutors executors, StalenessCheck staleness) {
         this.context = context;
+        this.staleness = staleness;
         this.feed = feed;
         this.executors = executors;
         epochQueries = new EpochQueries(context.epochs());
-    }
-
-    void recordStart() {
-        startRound = context.getStatus().core().lastSignedRound();
     }
 
     @Override
@@ -120,7 +113,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                             feed,
                             responses.getSession().getClientId(),
                             request.getSequence(),
-                            this::findStalenessError,
+                            staleness::findError,
                             responses)
                     .startQuery();
         }
@@ -136,7 +129,7 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                         : session.connection().getCallExecutor(),
                 observer,
                 () -> {
-                    RefusalException.throwIfPresent(findStalenessError());
+                    RefusalException.throwIfPresent(staleness.findError());
                     ClientState gateway = context.clients().getClient(session.getClientId());
                     GatewayStatus.Builder status = gateway.createStatus();
                     if (!status.getIsRevoked()) {
@@ -243,12 +236,8 @@ final class NausetService extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getGateway(GetGatewayRequest request, StreamObserver<GatewayRegistration> observer) {
-        Caller caller = CallSession.getCurrent().caller();
-        runQuery(
-                executors.getArchiveExecutor(),
-                observer,
-                () -> ArchiveQueries.readRegistration(
-                        context, caller, HistoryService.decodeClientId(request.getClientId())));
+        new RegistrationQuery(context, executors.getArchiveExecutor(), request, new ResponseStream<>(observer))
+                .startQuery();
     }
 
     @Override
@@ -295,19 +284,6 @@ final class NausetService extends NausetGrpc.NausetImplBase {
     @Override
     public void getReconfiguration(GetReconfigurationRequest request, StreamObserver<ReconfigurationStatus> observer) {
         runQuery(executors.getArchiveExecutor(), observer, epochQueries::getReconfiguration);
-    }
-
-    /**
-     * Gateways rely on a checkpoint's signers to report its entries. A crash loses the decided blocks that were not stored, and
-     * those are below the rounds that the validator had signed.
-     */
-    private @Nullable ApiError findStalenessError() {
-        ServiceStatus status = context.getStatus();
-        ApiError error = status.findStalenessError();
-        return error != null || status.core().decidedHeight() >= startRound
-                ? error
-                : ServiceStatus.createUnavailableError("decidedHeight="
-                        + status.core().decidedHeight() + " after a restart; expected at least " + startRound);
     }
 
     /** For a query that calls {@link BlockFeed#readNewestBlock}. */

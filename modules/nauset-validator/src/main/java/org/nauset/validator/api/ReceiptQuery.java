@@ -63,6 +63,8 @@ final class ReceiptQuery {
         if (!context.clients().isSequenceFinal(gatewayId, sequence)) {
             checkSequenceMayBeFinal();
         }
+        // The entry is final by now, so a later revocation follows it.
+        context.checkReaderAccess(responses.getSession());
         if (!feed.getRecentBlocks().searchBlocks(this::trySendRecentReceipt)) {
             archiveStep.requestStep();
         }
@@ -89,7 +91,8 @@ final class ReceiptQuery {
         boolean hasExpired = miss.hasExpired();
         ApiError missError = miss.findError();
         BlockArchive archive = context.archive();
-        Receipt receipt = ArchiveQueries.findReceipt(archive, archive.findPositionBySequence(gatewayId, sequence));
+        long position = archive.findPositionBySequence(gatewayId, sequence);
+        Receipt receipt = ArchiveQueries.findReceipt(archive, position);
         if (receipt != null) {
             responses.sendOnlyMessage(ApiMessages.encodeReceipts(List.of(receipt)));
             return;
@@ -99,7 +102,7 @@ final class ReceiptQuery {
             throw new RefusalException(
                     ErrorCode.NOT_FOUND, "sequence=" + sequence + " has no entry: the start of a session has freed it");
         }
-        RefusalException.throwIfPresent(missError);
+        RefusalException.throwIfPresent(miss.confirmError(missError, position));
         if (hasExpired) {
             throw new RefusalException(ServiceStatus.createUnavailableError(
                     "the block of sequence=" + sequence + " is not certified yet"));

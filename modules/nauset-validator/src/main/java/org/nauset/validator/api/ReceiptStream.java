@@ -160,14 +160,15 @@ final class ReceiptStream {
     /** Returns false if the stream has caught up or has to wait. */
     private boolean replayOwnBlock() throws RefusalException {
         long ordinal;
-        ApiError missError;
+        ArchiveMiss earlierMiss;
         synchronized (this) {
             if (!canReplay()) {
                 return false;
             }
             ordinal = nextOrdinal;
-            missError = miss == null ? null : miss.findError();
+            earlierMiss = miss;
         }
+        ApiError earlierError = earlierMiss == null ? null : earlierMiss.findError();
         long position = context.archive().findPositionByOrdinal(gatewayId, ordinal);
         CertifiedBlock block = ArchiveQueries.findBlock(context.archive(), position);
         if (block != null) {
@@ -178,6 +179,7 @@ final class ReceiptStream {
             }
             return true;
         }
+        ApiError missError = earlierMiss == null ? null : earlierMiss.confirmError(earlierError, position);
         synchronized (this) {
             if (ordinal == nextOrdinal) {
                 RefusalException.throwIfPresent(missError);

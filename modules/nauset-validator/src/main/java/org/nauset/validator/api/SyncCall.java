@@ -18,7 +18,6 @@ import org.nauset.consensus.sync.SnapshotLeases;
 import org.nauset.consensus.sync.SyncServer;
 import org.nauset.protocol.api.ApiErrors;
 import org.nauset.protocol.api.ApiMessages;
-import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
@@ -112,7 +111,7 @@ final class SyncCall implements StreamObserver<SyncRequest> {
             MalformedException.checkRange("frameBytes", request.getFrame().size(), 1, MAX_REQUEST_BYTES);
             switch (PeerMessage.decode(ApiMessages.toBytes(request.getFrame()))) {
                 case BlockRequest blocks
-                when blocks.firstHeight() < getCertifiedHeight() - MAX_LIVE_LAG_BLOCKS -> {
+                when blocks.firstHeight() < feed.getCertifiedHeight() - MAX_LIVE_LAG_BLOCKS -> {
                     archiveRequest.set(blocks);
                     archiveStep.requestStep();
                 }
@@ -157,8 +156,10 @@ final class SyncCall implements StreamObserver<SyncRequest> {
         }
     }
 
+    /** After a restore, the archive has blocks above the certified height, whose revocations the registry lacks. */
     private Bytes readBlocks(BlockRequest request) {
-        SyncServer.Reply reply = SyncServer.readBlocks(context.archive(), request);
+        SyncServer.Reply reply =
+                SyncServer.readBlocks(context.archive(), request.limitHeight(feed.getCertifiedHeight()));
         if (reply.message() instanceof BlockReply blocks && !blocks.parts().isEmpty()) {
             responses
                     .getSession()
@@ -225,19 +226,11 @@ final class SyncCall implements StreamObserver<SyncRequest> {
     private PeerStatus createStatus() {
         Snapshot snapshot = context.archive().readNewestSnapshot();
         return new PeerStatus(
-                getCertifiedHeight(),
+                feed.getCertifiedHeight(),
                 snapshot == null ? 0 : snapshot.getHeight(),
                 context.archive().getFirstRetainedHeight(),
                 0,
                 new BitSet());
-    }
-
-    /** The feed has a block before the status does, but it misses a snapshot. */
-    private long getCertifiedHeight() {
-        CertifiedBlock newest = feed.getNewestBlock();
-        return Math.max(
-                newest == null ? 0 : newest.getHeight(),
-                context.getStatus().core().certifiedHeight());
     }
 
     private int getMemberIndex() {

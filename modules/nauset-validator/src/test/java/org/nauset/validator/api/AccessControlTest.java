@@ -248,6 +248,21 @@ final class AccessControlTest {
     }
 
     @Test
+    void restartedValidatorDeniesNoEnrolmentUntilItHasDecidedItsEarlierRounds() throws Exception {
+        try (ApiFixture restarted = new ApiFixture(100, Duration.ofMinutes(1), Duration.ofHours(1), 1)) {
+            NausetStub stub = restarted.connectAs(TestCaller.create(CallerRole.GATEWAY, 1, Bytes.wrap(new byte[32])));
+            GetStatusRequest request = GetStatusRequest.getDefaultInstance();
+            assertThat(startCall(stub::getStatus, request).waitForError().getCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+
+            restarted.appendBlock(1, getGateway(1));
+
+            assertThat(startCall(stub::getStatus, request).waitForError().getCode())
+                    .isEqualTo(ErrorCode.NOT_ENROLLED);
+        }
+    }
+
+    @Test
     void restartedValidatorDeniesNoEntryUntilItHasDecidedItsEarlierRounds() throws Exception {
         try (ApiFixture restarted = new ApiFixture(100, Duration.ofMinutes(1), Duration.ofHours(1), 1)) {
             NausetStub stub = restarted.connectAs(getGateway(1));

@@ -14,14 +14,19 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
+import org.nauset.protocol.grpc.GetGatewayRequest;
+import org.nauset.protocol.grpc.GetReceiptRequest;
+import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.NausetHistoryGrpc.NausetHistoryStub;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.TimeBoundary;
+import org.nauset.protocol.grpc.WatchReceiptsRequest;
 import org.nauset.validator.api.ApiFixture.TestCaller;
 
 final class HistoryServiceTest {
@@ -147,6 +152,76 @@ final class HistoryServiceTest {
 
         assertThat(error.getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(error.getMessage()).contains("cannot tell whether position=0 is lost", "archive_url");
+    }
+
+    @Test
+    void doesNotReportAnIndexedButUnreadableReceiptAsPruned() throws Exception {
+        fixture.archiveBlock(1, getGateway(0));
+        fixture.ledger.deleteBlocksBelow(fixture.archiveBlock(1, getGateway(0)));
+        fixture.ledger.failsReads = true;
+        NausetStub stub = fixture.connectAs(getGateway(0));
+
+        for (int number = 0; number < 2; number++) {
+            ErrorCode expectedCode = number == 0 ? ErrorCode.PRUNED : ErrorCode.UNAVAILABLE;
+            assertError(
+                    startCall(
+                            stub::getReceipt,
+                            GetReceiptRequest.newBuilder().setSequence(number).build()),
+                    expectedCode);
+            assertError(
+                    startCall(
+                            stub::watchReceipts,
+                            WatchReceiptsRequest.newBuilder()
+                                    .setFromOrdinal(number)
+                                    .build()),
+                    expectedCode);
+        }
+    }
+
+    @Test
+    void reportsARequiredRegistrationAsPrunedOnlyIfItIsDeleted() throws Exception {
+        fixture.archiveBlock(1, getGateway(0));
+        fixture.ledger.deleteBlocksBelow(fixture.archiveBlock(1, getGateway(0)));
+        NausetStub stub = fixture.connectAs(getMember(1));
+        GetGatewayRequest request = GetGatewayRequest.newBuilder()
+                .setClientId(ApiMessages.toByteString(getGateway(1).getId().toBytes()))
+                .setRequiresReceipt(true)
+                .build();
+        assertThat(startCall(stub::getGateway, request).takeResponse().hasEnrolment())
+                .isFalse();
+
+        CertifiedBlock revocation = fixture.ledger.applyBlock(
+                EntryKind.REVOCATION, List.of(getGateway(1).getId()), 1, 0);
+        fixture.ledger.uncertifiedEntryCount = 1;
+        assertError(startCall(stub::getGateway, request), ErrorCode.UNAVAILABLE);
+        fixture.ledger.uncertifiedEntryCount = 0;
+        fixture.ledger.storeBlock(revocation);
+        assertThat(startCall(stub::getGateway, request).takeResponse().hasRevocation())
+                .isTrue();
+        fixture.ledger.failsReads = true;
+        assertError(startCall(stub::getGateway, request), ErrorCode.UNAVAILABLE);
+        fixture.ledger.failsReads = false;
+        fixture.ledger.deleteBlocksBelow(fixture.archiveBlock(1, getGateway(0)));
+        assertError(startCall(stub::getGateway, request), ErrorCode.PRUNED);
+    }
+
+    @Test
+    void findsNoTimeInArchivedBlocksAboveTheCertifiedHeight() throws Exception {
+        fixture.appendBlock(1, getGateway(0));
+        fixture.ledger.timestampMillis = 10;
+        fixture.archiveBlock(1, getGateway(0));
+        fixture.statusLagBlockCount = 1;
+
+        assertError(findTime(10), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
+    void refusesAReaderThatIsRevokedDuringItsQuery() throws Exception {
+        fixture.appendBlock(1, getGateway(0));
+        fixture.ledger.readListener =
+                () -> fixture.ledger.applyBlock(EntryKind.REVOCATION, List.of(READER.getId()), 1, 0);
+
+        assertError(findTime(0), ErrorCode.REVOKED);
     }
 
     private ResponseRecorder<FindTimeRequest, TimeBoundary> findTime(long timestampMillis) throws Exception {

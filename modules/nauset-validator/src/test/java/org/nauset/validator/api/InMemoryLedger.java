@@ -51,6 +51,7 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     final List<KeyPublication> publications = new CopyOnWriteArrayList<>();
     final AtomicInteger signatureCheckCount = new AtomicInteger();
     volatile @Nullable RuntimeException readFailure;
+    volatile Runnable readListener = () -> {};
     final AtomicInteger archiveReadCount = new AtomicInteger();
     /** The number of each client's newest entries that await a checkpoint. */
     volatile long uncertifiedEntryCount;
@@ -62,6 +63,10 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     volatile List<Integer> memberIndexes = List.of(0, 1, 2, 3);
 
     volatile boolean hasUnreadableBlocks;
+
+    /** The index works, and no height is known to be unreadable. */
+    volatile boolean failsReads;
+
     volatile boolean awaitsObjectListing;
     volatile LongRanges abandonedHeights = LongRanges.EMPTY;
     volatile long timestampMillis;
@@ -187,11 +192,12 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     @Override
     public @Nullable CertifiedBlock readBlock(long blockHeight) {
         archiveReadCount.incrementAndGet();
+        readListener.run();
         RuntimeException failure = readFailure;
         if (failure != null) {
             throw failure;
         }
-        return storedBlocks.get(blockHeight);
+        return failsReads ? null : storedBlocks.get(blockHeight);
     }
 
     @Override

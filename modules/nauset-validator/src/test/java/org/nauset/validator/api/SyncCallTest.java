@@ -80,6 +80,21 @@ class SyncCallTest {
         assertThat(startCall(ApiFixture.READER).waitForError().getCode()).isEqualTo(ErrorCode.REVOKED);
     }
 
+    /** The blocks above the certified height of a restored validator may revoke the reader. */
+    @Test
+    void servesNoArchivedBlockAboveTheCertifiedHeight() throws Exception {
+        CertifiedBlock certified = fixture.appendBlock(1, ApiFixture.getGateway(0));
+        CertifiedBlock archived = fixture.archiveBlock(1, ApiFixture.getGateway(0));
+        fixture.statusLagBlockCount = 1;
+        ResponseRecorder<SyncRequest, SyncChunk> call = startCall(ApiFixture.READER);
+
+        sendFrame(call, new BlockRequest(7, certified.getHeight(), 0, 2).encode());
+        sendFrame(call, new BlockRequest(8, archived.getHeight(), 0, 1).encode());
+
+        assertThat(takeMessage(call, BlockReply.class).parts()).hasSize(1);
+        assertThat(takeMessage(call, BlockReply.class).parts()).isEmpty();
+    }
+
     @Test
     void unreadReplyIsChargedUntilItIsRead() throws Exception {
         CertifiedBlock block = fixture.appendBlock(10_000, ApiFixture.getGateway(0));

@@ -13,6 +13,7 @@ import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.client.reader.internal.InboxProtocol;
 import org.nauset.client.reader.internal.ReaderDriver;
 import org.nauset.client.reader.internal.VerifiedBlock;
+import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.Keyring;
 import org.nauset.protocol.sealing.PayloadOpener;
 import org.nauset.protocol.sealing.PayloadStatus;
@@ -68,7 +69,8 @@ public final class InboxReader implements AutoCloseable {
      * Returns the next block that adds to the inbox, or null if there is none within timeout. No payload causes an exception. An
      * interrupt ends the wait and stays set.
      *
-     * @throws ClientException if the reader is closed, is not enrolled, is revoked, or the ordinal is pruned
+     * @throws ClientException if the reader is closed, is not enrolled, is revoked, or the ordinal is pruned; NOT_FOUND,
+     *     for good, if fromOrdinal exceeded the end of the inbox at the first read
      */
     public @Nullable InboxBlock readBlock(Duration timeout) {
         CallbackGuard.checkMayBlock("InboxReader.readBlock");
@@ -108,6 +110,11 @@ public final class InboxReader implements AutoCloseable {
     /** The most recent failure since the last block, or else why a read has timed out; null if the inbox is only idle. */
     public @Nullable ClientException getLastError() {
         ClientException error = queue.getLastError();
+        if (error == null && hasTimedOut && !queue.isEmpty()) {
+            return new ClientException(
+                    ErrorCode.UNAVAILABLE,
+                    "the block of ordinal=" + nextOrdinal + " is being opened, or waits for the key directory");
+        }
         return error != null ? error : driver.findLastError(hasTimedOut, nextOrdinal);
     }
 

@@ -36,6 +36,10 @@ final class OpeningQueue {
 
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
+    /** CompletableFuture would replace the common pool itself by a thread per task if it has only one worker. */
+    private static final Executor OPENING_EXECUTOR =
+            task -> ForkJoinPool.commonPool().execute(task);
+
     private record Opening(VerifiedBlock block, CompletableFuture<InboxBlock> result) {}
 
     private final PayloadOpener opener;
@@ -128,7 +132,7 @@ final class OpeningQueue {
                         0, index -> index < entryCount, index -> index + ENTRIES_PER_TASK)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> openEntries(block, index, Math.min(entryCount, index + ENTRIES_PER_TASK), directory),
-                        ForkJoinPool.commonPool()))
+                        OPENING_EXECUTOR))
                 .toList();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
                 .thenApply(done -> new InboxBlock(

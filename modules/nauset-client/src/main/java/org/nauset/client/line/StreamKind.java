@@ -3,6 +3,7 @@ package org.nauset.client.line;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import org.nauset.protocol.encoding.Digest;
 
 /** The two sequences that a reader can follow. */
 public enum StreamKind {
@@ -25,6 +26,11 @@ public enum StreamKind {
 
     public String getNextCursorName() {
         return "next_" + cursorName;
+    }
+
+    /** Names the sequence to which a cursor belongs: CLUSTER_ID/entries, or CLUSTER_ID/inbox/MEMBER_INDEX. */
+    public String formatStreamId(Digest clusterId, int memberIndex) {
+        return clusterId.toBytes().toHex() + "/" + getName() + (this == INBOX ? "/" + memberIndex : "");
     }
 
     /** The JSON fields which state that no entry from nextCursor on is dated before watermarkMillis. */

@@ -43,7 +43,8 @@ public final class EntryReader implements AutoCloseable {
      * Returns the next block that has entries, or null if there is none within timeout. An interrupt ends the wait and
      * stays set.
      *
-     * @throws ClientException if the reader is closed, is not enrolled, is revoked, or the position is pruned
+     * @throws ClientException if the reader is closed, is not enrolled, is revoked, or the position is pruned; NOT_FOUND,
+     *     for good, if fromPosition exceeded the end of the order at the first read
      */
     public @Nullable EntryBlock readBlock(Duration timeout) {
         CallbackGuard.checkMayBlock("EntryReader.readBlock");

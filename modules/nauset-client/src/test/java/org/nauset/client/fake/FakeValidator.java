@@ -150,6 +150,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
 
+    public volatile boolean answersDirectoryRequests = true;
     public volatile UnaryOperator<DirectoryPage> directoryFilter = UnaryOperator.identity();
     public volatile UnaryOperator<InboxStatus> inboxStatusFilter = UnaryOperator.identity();
 
@@ -397,7 +398,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void getDirectory(GetDirectoryRequest request, StreamObserver<DirectoryPage> responses) {
-        if (refuseRevokedGateway(responses)) {
+        if (!answersDirectoryRequests || refuseRevokedGateway(responses)) {
             return;
         }
         replyOnce(

@@ -29,6 +29,7 @@ import org.nauset.client.fake.FakeCluster;
 import org.nauset.protocol.api.InboxMessages;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.InboxSlice;
+import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
@@ -36,6 +37,7 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.sealing.KeyDirectory;
@@ -279,6 +281,40 @@ class InboxReaderTest {
 
             cluster.getValidator(3).directoryFilter = UnaryOperator.identity();
             assertThat(readEntries(reader, 2)).extracting(InboxEntry::plaintext).isEqualTo(createPayloads(0, 2));
+        }
+    }
+
+    @Test
+    void doesNotReportAnIdleInboxWhileABlockWaitsForTheKeyDirectory() {
+        cluster.getValidators().forEach(validator -> validator.answersDirectoryRequests = false);
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        orderBlock(sealPayment(0, 0));
+        try (InboxReader reader = openReader(0)) {
+            FakeCluster.waitUntil(() -> {
+                assertThat(reader.readBlock(Duration.ZERO)).isNull();
+                assertThat(reader.getLastError()).isNotNull();
+                return reader.getLastError().getMessage().contains("key directory");
+            });
+        }
+    }
+
+    /** Here no validator reports the end, as if all but the source of the last head had pruned the removal. */
+    @Test
+    void endsTheInboxOfARemovedMemberAtItsLastHead() throws IOException {
+        try (FakeCluster largeCluster = new FakeCluster(7, 1);
+                InboxReader reader =
+                        InboxReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), keyring, 0)) {
+            largeCluster.orderInstruction(0, Attributes.NONE.withRecipients(List.of(0)));
+            EpochProof proof = largeCluster.createEpochProof(
+                    new ProposalBuilder(largeCluster.getContext().getCommittee(), 0)
+                            .removeMember(0)
+                            .build(),
+                    5);
+            largeCluster.getValidators().forEach(validator -> validator.setEpochProofs(proof));
+
+            assertThat(readEntries(reader, 1)).hasSize(1);
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                    .hasMessage("REVOKED: memberIndex=0 is removed, and its inbox has no entry from ordinal=1 on");
         }
     }
 

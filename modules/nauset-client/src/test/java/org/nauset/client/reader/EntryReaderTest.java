@@ -120,6 +120,49 @@ class EntryReaderTest {
     }
 
     @Test
+    void refusesAPositionBeyondTheEndForGood() {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 21)) {
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT))
+                    .hasMessageStartingWith("NOT_FOUND: the first position=21 exceeds the end at position=20");
+            assertThat(reader.getWatermark()).isEqualTo(Instant.EPOCH);
+
+            FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 20, 2));
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("NOT_FOUND");
+        }
+    }
+
+    @Test
+    void acceptsAPositionBeyondTheEndOfALaggingValidator() {
+        cluster.getValidator(0).setBehavior(Behavior.CUT_OFF);
+        FakeCluster.assertAllFinal(FakeCluster.submitPayloads(gateway, 20, 2));
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        try (EntryReader reader = EntryReader.openPinned(cluster.getContext(), cluster.getReaderCredentials(), 21, 0)) {
+            assertThat(reader.readBlock(Duration.ofSeconds(3))).isNull();
+            FakeCluster.waitUntil(() -> String.valueOf(reader.getLastError()).contains("no quorum has confirmed"));
+
+            cluster.getValidator(0).setBehavior(Behavior.HONEST);
+            assertThat(readEntries(reader, 22)).hasSize(1);
+        }
+    }
+
+    @Test
+    void reportsAnIdleClusterAlthoughItsSourceFailsEveryStatus() {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 0)) {
+            readEntries(reader, 20);
+            FakeCluster.waitUntil(() -> reader.getStatistics().connectionCount() == 4);
+            cluster.getValidator(reader.getStatistics().sourceIndex())
+                    .failingStatusCount
+                    .set(Integer.MAX_VALUE);
+
+            FakeCluster.waitUntil(() -> reader.getStatistics().connectionCount() == 3
+                    && reader.readBlock(Duration.ZERO) == null
+                    && reader.getLastError() == null);
+        }
+    }
+
+    @Test
     void reportsAKeyThatIsNotEnrolled() {
         Credentials unknown = Credentials.create(CallerRole.READER, 0, new byte[32]);
         try (EntryReader reader = EntryReader.open(cluster.getContext(), unknown, 0)) {

@@ -24,6 +24,7 @@ final class Feed implements AutoCloseable {
 
     private final StreamKind kind;
     private final FeedLimits limits;
+    private final long openNanos = System.nanoTime();
 
     // Guarded by this.
     private final LineWindow window;
@@ -47,8 +48,13 @@ final class Feed implements AutoCloseable {
         Thread.ofPlatform().daemon().name("nauset-feed-" + kind.getName()).start(() -> readStream(opener, fromCursor));
     }
 
-    /** If this returns false, only another stream can answer soon and correctly. */
-    synchronized boolean canServe(long cursor) {
+    /**
+     * If this returns false, only another stream can answer soon and correctly. A cursor above the window may exceed the end, which a
+     * stream that starts there finds out.
+     *
+     * @param requestNanos when the request arrived
+     */
+    synchronized boolean canServe(long cursor, long requestNanos) {
         long endCursor = window.getEndCursor();
         if (isClosed || cursor < window.getFirstCursor()) {
             return false;
@@ -58,6 +64,7 @@ final class Feed implements AutoCloseable {
             return !window.getLine(cursor).isUndecided() || !isKeyRetryDue();
         }
         boolean isReachedSoon = conclusiveError == null
+                && System.nanoTime() - requestNanos < limits.fillTimeout().toNanos()
                 && missingCount <= MAX_SKIPPED_LINE_COUNT
                 && cursor - endCursor <= MAX_SKIPPED_LINE_COUNT;
         // After an undecided line, the stream's watermark has stopped.
@@ -70,7 +77,7 @@ final class Feed implements AutoCloseable {
      * @return null if the feed can no longer serve cursor
      * @throws HttpRefusalException if the stream has failed, or has made no progress for the timeout of {@link FeedLimits}
      */
-    synchronized @Nullable Page readPage(long cursor, int maxLineCount, long deadlineNanos)
+    synchronized @Nullable Page readPage(long cursor, int maxLineCount, long requestNanos, long deadlineNanos)
             throws HttpRefusalException, InterruptedException {
         boolean wasFull = window.isFull();
         window.recordRequest(cursor);
@@ -82,14 +89,23 @@ final class Feed implements AutoCloseable {
         while (true) {
             long availableCount = window.getEndCursor() - cursor;
             if (availableCount == 0 && conclusiveError != null) {
+                if (isBeyondEnd(conclusiveError) && requestNanos - openNanos > 0) {
+                    // The end that the stream has found may precede the request.
+                    return null;
+                }
                 throw createRefusal(cursor, conclusiveError);
             }
-            if (!canServe(cursor)) {
+            if (!canServe(cursor, requestNanos)) {
                 return null;
             }
             long nowNanos = System.nanoTime();
             long waitNanos = deadlineNanos - nowNanos;
-            if (availableCount <= 0) {
+            if (availableCount < 0) {
+                TimeUnit.NANOSECONDS.timedWait(
+                        this, requestNanos + limits.fillTimeout().toNanos() - nowNanos);
+                continue;
+            }
+            if (availableCount == 0) {
                 if (waitNanos <= 0 && !isCurrent) {
                     waitNanos = progressNanos + limits.progressTimeout().toNanos() - nowNanos;
                     if (waitNanos <= 0) {
@@ -138,11 +154,23 @@ final class Feed implements AutoCloseable {
     }
 
     private HttpRefusalException createRefusal(long cursor, @Nullable RuntimeException cause) {
-        boolean isPruned = cause instanceof ClientException error && error.getCode() == ErrorCode.PRUNED;
+        int statusCode = HttpStatus.SERVICE_UNAVAILABLE_503;
+        // Any other error may be one validator's claim.
+        if (cause instanceof ClientException error && cause.equals(conclusiveError)) {
+            statusCode = switch (error.getCode()) {
+                case PRUNED -> HttpStatus.GONE_410;
+                case NOT_FOUND -> HttpStatus.CONFLICT_409;
+                default -> statusCode;
+            };
+        }
         return new HttpRefusalException(
-                isPruned ? HttpStatus.GONE_410 : HttpStatus.SERVICE_UNAVAILABLE_503,
+                statusCode,
                 "cannot read " + kind.getCursorName() + "=" + cursor + ": "
                         + (cause == null ? "the stream has not reached it yet" : cause.getMessage()));
+    }
+
+    private static boolean isBeyondEnd(RuntimeException cause) {
+        return cause instanceof ClientException error && error.getCode() == ErrorCode.NOT_FOUND;
     }
 
     private void readStream(LongFunction<LineStream> opener, long fromCursor) {
@@ -199,6 +227,7 @@ final class Feed implements AutoCloseable {
     private synchronized void recordFailure(RuntimeException error) {
         conclusiveError = error;
         isCurrent = false;
+        isClosed |= isBeyondEnd(error);
         notifyAll();
     }
 }

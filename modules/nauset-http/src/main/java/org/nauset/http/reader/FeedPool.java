@@ -44,10 +44,11 @@ final class FeedPool implements AutoCloseable {
 
     /** @see Feed#readPage */
     Page readPage(long cursor, int maxLineCount, long deadlineNanos) throws HttpRefusalException, InterruptedException {
+        long requestNanos = System.nanoTime();
         while (true) {
-            Slot slot = acquireSlot(cursor);
+            Slot slot = acquireSlot(cursor, requestNanos);
             try {
-                Page page = slot.feed.readPage(cursor, maxLineCount, deadlineNanos);
+                Page page = slot.feed.readPage(cursor, maxLineCount, requestNanos, deadlineNanos);
                 if (page != null) {
                     return page;
                 }
@@ -85,10 +86,11 @@ final class FeedPool implements AutoCloseable {
         notifyAll();
     }
 
-    private synchronized Slot acquireSlot(long cursor) throws HttpRefusalException, InterruptedException {
+    private synchronized Slot acquireSlot(long cursor, long requestNanos)
+            throws HttpRefusalException, InterruptedException {
         long deadlineNanos = System.nanoTime() + limits.progressTimeout().toNanos();
         while (!isClosed) {
-            Slot slot = findOrOpenSlot(cursor);
+            Slot slot = findOrOpenSlot(cursor, requestNanos);
             if (slot != null) {
                 slot.requestCount++;
                 return slot;
@@ -105,9 +107,9 @@ final class FeedPool implements AutoCloseable {
         throw new HttpRefusalException(HttpStatus.SERVICE_UNAVAILABLE_503, "the service is stopping");
     }
 
-    private @Nullable Slot findOrOpenSlot(long cursor) {
+    private @Nullable Slot findOrOpenSlot(long cursor, long requestNanos) {
         for (Slot slot : slots) {
-            if (slot.feed.canServe(cursor)) {
+            if (slot.feed.canServe(cursor, requestNanos)) {
                 return slot;
             }
         }

@@ -16,14 +16,14 @@ record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
     /** A page ends with the line that reaches this size. */
     static final int MAX_BYTES = 4 << 20;
 
-    private static final int MAX_FRAME_BYTES = 128;
+    private static final int MAX_FRAME_BYTES = 256;
 
     int computeMaxSizeBytes() {
         return MAX_FRAME_BYTES
                 + lines.stream().mapToInt(line -> line.json().getLength() + 1).sum();
     }
 
-    Bytes encodeJson(StreamKind kind) {
+    Bytes encodeJson(StreamKind kind, String streamId) {
         ByteWriter writer = new ByteWriter(computeMaxSizeBytes()).writeFixedBytes(encodeText("{\"entries\":["));
         for (int index = 0; index < lines.size(); index++) {
             if (index > 0) {
@@ -32,7 +32,7 @@ record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
             writer.writeFixedBytes(lines.get(index).json());
         }
         return writer.writeFixedBytes(encodeText("],\"" + kind.getNextCursorName() + "\":" + nextCursor
-                        + ",\"watermark\":" + watermarkMillis + "}\n"))
+                        + ",\"watermark\":" + watermarkMillis + ",\"stream\":\"" + streamId + "\"}\n"))
                 .toBytes();
     }
 

@@ -25,12 +25,14 @@ final class PageResource implements HttpService.Resource {
     private static final long MAX_LIMIT = 10_000;
 
     private final StreamKind kind;
+    private final String streamId;
     private final FeedPool feeds;
     private final Semaphore responseBytes;
     private final LongAdder servedCount = new LongAdder();
     private final LongAdder undecidedPageCount = new LongAdder();
 
-    PageResource(StreamKind kind, FeedPool feeds, int maxResponseBytes) {
+    PageResource(StreamKind kind, String streamId, FeedPool feeds, int maxResponseBytes) {
+        this.streamId = streamId;
         this.kind = kind;
         this.feeds = feeds;
         responseBytes = new Semaphore(maxResponseBytes);
@@ -51,8 +53,15 @@ final class PageResource implements HttpService.Resource {
 
     private HttpReply waitForReply(Request request) throws InterruptedException {
         String cursorName = "from_" + kind.getCursorName();
-        QueryParameters parameters = new QueryParameters(request, List.of(cursorName, "limit", "wait_seconds"));
+        QueryParameters parameters =
+                new QueryParameters(request, List.of(cursorName, "limit", "wait_seconds", "stream"));
         long cursor = parameters.parseInteger(cursorName, null, 0, ByteReader.MAX_COUNTER);
+        String expectedStreamId = parameters.getValue("stream");
+        if (expectedStreamId != null && !expectedStreamId.equals(streamId)) {
+            throw new HttpRefusalException(
+                    HttpStatus.CONFLICT_409,
+                    "the cursor belongs to stream=" + expectedStreamId + ", but this service has stream=" + streamId);
+        }
         Page page = feeds.readPage(
                 cursor,
                 (int) parameters.parseInteger("limit", DEFAULT_LIMIT, 1, MAX_LIMIT),
@@ -68,7 +77,7 @@ final class PageResource implements HttpService.Resource {
         if (page.nextCursor() < cursor + page.lines().size()) {
             undecidedPageCount.increment();
         }
-        return new HttpReply(HttpStatus.OK_200, "application/json", page.encodeJson(kind));
+        return new HttpReply(HttpStatus.OK_200, "application/json", page.encodeJson(kind, streamId));
     }
 
     void registerMetrics(MetricRegistry registry) {

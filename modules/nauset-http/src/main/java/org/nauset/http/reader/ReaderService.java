@@ -26,6 +26,7 @@ import org.nauset.http.server.HttpService;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.sealing.Keyring;
 
 /** The order and a member's inbox over HTTP. It stores nothing. docs/http-reader.md and openapi.json describe the paths. */
@@ -59,13 +60,17 @@ public final class ReaderService implements HttpService, AutoCloseable {
             int maxResponseBytes) {
         credentials.checkRole(CallerRole.READER);
         this.limits = limits;
+        Digest clusterId = context.getSigningContext().clusterId();
+        int memberIndex = credentials.getCaller().memberIndex();
         addResource(
                 StreamKind.ENTRIES,
+                StreamKind.ENTRIES.formatStreamId(clusterId, memberIndex),
                 position -> LineStreams.wrapReader(EntryReader.open(context, credentials, position)),
                 maxResponseBytes);
         if (keyring != null) {
             addResource(
                     StreamKind.INBOX,
+                    StreamKind.INBOX.formatStreamId(clusterId, memberIndex),
                     ordinal -> keyBlocks.createCountedStream(InboxReader.open(context, credentials, keyring, ordinal)),
                     maxResponseBytes);
         }
@@ -143,9 +148,9 @@ public final class ReaderService implements HttpService, AutoCloseable {
         return "/v1/" + kind.getName();
     }
 
-    private void addResource(StreamKind kind, LongFunction<LineStream> opener, int maxResponseBytes) {
+    private void addResource(StreamKind kind, String streamId, LongFunction<LineStream> opener, int maxResponseBytes) {
         pools.add(new FeedPool(kind, opener, limits));
-        resourcesByPath.put(formatPath(kind), new PageResource(kind, pools.getLast(), maxResponseBytes));
+        resourcesByPath.put(formatPath(kind), new PageResource(kind, streamId, pools.getLast(), maxResponseBytes));
     }
 
     private void runMaintenance() {

@@ -169,6 +169,19 @@ class FeedPoolTest {
     }
 
     @Test
+    void endThatAnEarlierStreamHasFoundDoesNotRefuseALaterRequest() throws Exception {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        long earlierNanos = System.nanoTime();
+        streams.thrownError = new ClientException(ErrorCode.NOT_FOUND, "beyond the end");
+        try (Feed feed = new Feed(StreamKind.INBOX, streams::openStream, 5, FeedLimits.DEFAULTS)) {
+            assertThatThrownBy(() -> feed.readPage(5, 1, earlierNanos, deadlineNanos))
+                    .hasMessageContaining("beyond the end");
+            assertThat(feed.readPage(5, 1, System.nanoTime(), deadlineNanos)).isNull();
+            assertThat(feed.isClosed()).isTrue();
+        }
+    }
+
+    @Test
     void failureOfTheProcessIsReportedAndTheNextRequestOpensAStream() throws Exception {
         streams.thrownError = new IllegalStateException("broken");
         assertThat(readRefusal(0)).contains("broken");

@@ -102,6 +102,29 @@ class ReaderServiceTest {
     }
 
     @Test
+    void refusesACursorOfAnotherStreamOrBeyondTheEnd() throws Exception {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        startService(
+                new FeedLimits(8, FakeCluster.TIMEOUT, Duration.ofMillis(50), FakeCluster.TIMEOUT, FakeCluster.TIMEOUT),
+                PageResource.MAX_RESPONSE_BYTES);
+        String endPath = "/v1/entries?from_position=" + ENTRY_COUNT;
+        String streamId = readJson(endPath, 200).get("stream").asText();
+        assertThat(streamId)
+                .isEqualTo(cluster.getContext()
+                                .getSigningContext()
+                                .clusterId()
+                                .toBytes()
+                                .toHex() + "/entries");
+        readJson(endPath + "&stream=" + streamId, 200);
+        assertRefusal(endPath + "&stream=0" + streamId, 409, "this service has stream=" + streamId);
+
+        String laterPath = "/v1/entries?from_position=" + (ENTRY_COUNT + 1);
+        assertRefusal(laterPath, 409, "exceeds the end at position=" + ENTRY_COUNT);
+        cluster.orderInstruction(ENTRY_COUNT, Attributes.NONE);
+        readJson(laterPath, 200);
+    }
+
+    @Test
     void inboxStopsAtAMissingKeyAndContinuesOnceItIsInstalled(@TempDir Path keyDirectory) throws Exception {
         cluster.getLedger().certifiesEmptyBlocks = true;
         Keyring sourceKeyring = Keyring.openOrCreate(keyDirectory.resolve("source"));

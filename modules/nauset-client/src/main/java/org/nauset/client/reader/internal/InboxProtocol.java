@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.api.InboxAssembler;
 import org.nauset.protocol.api.InboxMessages;
+import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.InboxProof;
 import org.nauset.protocol.block.InboxSlice;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.grpc.GetInboxHeadRequest;
 import org.nauset.protocol.grpc.InboxChunk;
 import org.nauset.protocol.grpc.InboxStatus;
@@ -45,6 +47,12 @@ public final class InboxProtocol implements ReaderProtocol {
     @Override
     public Assembler<?, ?> createAssembler(long fromOrdinal) {
         return new SliceAssembler(memberIndex, fromOrdinal);
+    }
+
+    @Override
+    public boolean isFinalHeight(EpochChain epochs, long height) {
+        BlockHeader removal = epochs.findRemovalHeader(memberIndex);
+        return removal != null && height >= removal.height();
     }
 
     private Status decodeStatus(InboxStatus reply) {

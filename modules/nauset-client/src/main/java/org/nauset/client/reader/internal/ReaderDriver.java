@@ -61,11 +61,13 @@ public final class ReaderDriver implements AutoCloseable {
     private final EventLoop eventLoop;
     private final @Nullable Integer pinnedIndex;
     private final boolean usesObserver;
+    private final long fromPosition;
     private final long startNanos = System.nanoTime();
 
     // Only the event loop uses these fields.
     private final SourceSelector selector;
     private final PositionSearch search;
+    private final StartCheck startCheck;
     private final ErrorTally errors;
     private ValidatorDirectory directory;
     private final Map<Integer, ValidatorConnection> connections = new HashMap<>();
@@ -80,13 +82,15 @@ public final class ReaderDriver implements AutoCloseable {
     private volatile @Nullable RuntimeException closeReason;
     private volatile ReaderStatistics statistics;
 
-    /** Whether checkpoints advance, and a responsive source has supplied every entry that they cover. */
+    /** Whether checkpoints advance, and the sources have supplied every entry that they cover. */
     private volatile boolean isUpToDate;
 
     private volatile Tip tip = Tip.NONE;
 
     /** When tip was last replaced. The first one may have any age. */
     private volatile long advanceMillis = -CHECKPOINT_TIMEOUT_MILLIS;
+
+    private final BlockAgeLimit blockAgeLimit = new BlockAgeLimit();
 
     private boolean isStarted;
 
@@ -112,6 +116,8 @@ public final class ReaderDriver implements AutoCloseable {
             pinnedIndex = Member.OBSERVER_INDEX;
         }
         this.protocol = protocol;
+        this.fromPosition = fromPosition;
+        startCheck = new StartCheck(context, credentials);
         this.context = context;
         this.credentials = credentials;
         eventLoop = context.selectEventLoop();
@@ -173,6 +179,10 @@ public final class ReaderDriver implements AutoCloseable {
                     "the observer's newest block has time=%s, so the observer is behind or cut off, the cluster has paused, or this host's clock is ahead"
                             .formatted(Instant.ofEpochMilli(tip.timestampMillis())));
         }
+        if (statistics.certifiedPosition() < fromPosition && !tip.equals(Tip.NONE)) {
+            return new ClientException(
+                    ErrorCode.UNAVAILABLE, describeExcessiveStart() + ", which no quorum has confirmed as current");
+        }
         return new ClientException(
                 ErrorCode.UNAVAILABLE,
                 (hasRecentCheckpoint()
@@ -183,10 +193,10 @@ public final class ReaderDriver implements AutoCloseable {
                         + statistics.connectionCount());
     }
 
-    /** The time of the newest verified status if it has no entry from nextPosition on, and otherwise 0. */
+    /** The time of the newest verified status if it ends at nextPosition, and otherwise 0. */
     public long findWatermarkMillis(long nextPosition) {
         Tip newest = tip;
-        return newest.endPosition() <= nextPosition ? newest.timestampMillis() : 0;
+        return newest.endPosition() == nextPosition ? newest.timestampMillis() : 0;
     }
 
     public ReaderStatistics getStatistics() {
@@ -200,6 +210,7 @@ public final class ReaderDriver implements AutoCloseable {
 
     private void closeReader(RuntimeException reason) {
         closeReason = reason;
+        startCheck.close();
         executeTask(() -> {
             connections.values().forEach(ValidatorConnection::close);
             blocks.clear();
@@ -231,7 +242,7 @@ public final class ReaderDriver implements AutoCloseable {
 
     /** The checkpoints of an observer that is catching up advance too, and no other server can show newer ones. */
     private boolean isObserverBehind() {
-        return usesObserver && System.currentTimeMillis() - tip.timestampMillis() >= CHECKPOINT_TIMEOUT_MILLIS;
+        return usesObserver && System.currentTimeMillis() - tip.timestampMillis() >= blockAgeLimit.getMaxAgeMillis();
     }
 
     private void scheduleTick() {
@@ -257,10 +268,38 @@ public final class ReaderDriver implements AutoCloseable {
                     lastError = null;
                 }
                 statistics = selector.createStatistics(pinnedIndex, getNowMillis());
+                checkEnd();
             } catch (RuntimeException exception) {
                 closeReader(exception);
             }
         });
+    }
+
+    /** Compares the reader's position with the newest verified end. */
+    private void checkEnd() {
+        if (tip.equals(Tip.NONE)) {
+            return;
+        }
+        boolean isFinal = protocol.isFinalHeight(context.getEpochChain(), tip.height());
+        if (statistics.certifiedPosition() >= fromPosition) {
+            startCheck.close();
+            if (isFinal && selector.getReceivedPosition() >= tip.endPosition()) {
+                // Fewer than f + 1 validators may retain the removal, and so report it.
+                reportConclusion(new ClientException(
+                        ErrorCode.REVOKED,
+                        "memberIndex=%s is removed, and its inbox has no entry from ordinal=%s on"
+                                .formatted(credentials.getCaller().memberIndex(), tip.endPosition())));
+            }
+        } else if (isFinal || (!usesObserver && startCheck.coversStart(tip.height(), getNowMillis()))) {
+            // The reader must not continue once the sequence has grown to its position.
+            closeReader(new ClientException(
+                    ErrorCode.NOT_FOUND, describeExcessiveStart() + ", so it may come from another cluster or member"));
+        }
+    }
+
+    private String describeExcessiveStart() {
+        return "the first %1$s=%2$s exceeds the end at %1$s=%3$s"
+                .formatted(protocol.getPositionName(), fromPosition, tip.endPosition());
     }
 
     private void updateValidators() {
@@ -339,7 +378,11 @@ public final class ReaderDriver implements AutoCloseable {
             }
             BlockHeader header = checkpoint.header();
             if (tip.isBelow(header, status.endPosition())) {
-                advanceMillis = tip.equals(Tip.NONE) ? advanceMillis : getNowMillis();
+                if (!tip.equals(Tip.NONE)) {
+                    advanceMillis = getNowMillis();
+                    blockAgeLimit.recordAdvance(
+                            header.height() - tip.height(), header.timestampMillis() - tip.timestampMillis());
+                }
                 tip = new Tip(header.height(), status.endPosition(), header.timestampMillis());
             }
             selector.handleStatus(linkIndex, status.endPosition(), getNowMillis());

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.protocol.block.Checkpoint;
+import org.nauset.protocol.epoch.EpochChain;
 
 /**
  * The calls with which a reader follows one sequence of entries: the whole order, or an inbox. In this package, a position is an
@@ -58,4 +59,9 @@ public interface ReaderProtocol {
             ValidatorConnection connection, long knownHeight, Duration timeout);
 
     Assembler<?, ?> createAssembler(long fromPosition);
+
+    /** Whether epochs prove that no block above height adds to the sequence. */
+    default boolean isFinalHeight(EpochChain epochs, long height) {
+        return false;
+    }
 }

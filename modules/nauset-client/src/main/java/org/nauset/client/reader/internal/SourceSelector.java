@@ -220,10 +220,10 @@ final class SourceSelector {
         return hasStream(validatorIndex, this::isSource);
     }
 
-    /** Whether a responsive source has supplied every entry that is known to be final. */
+    /** Whether a validator answers, and the reader is exactly at the newest verified end. An idle source may be silent. */
     boolean isUpToDate() {
-        return buffer.getReceivedPosition() >= meter.getCertifiedPosition()
-                && listSources().stream().anyMatch(stream -> stream.link.hasReplied);
+        return buffer.getReceivedPosition() == meter.getCertifiedPosition()
+                && pool.listConnectedLinks().anyMatch(link -> link.hasReplied);
     }
 
     /** @param pinnedIndex the validator behind every index, or null */

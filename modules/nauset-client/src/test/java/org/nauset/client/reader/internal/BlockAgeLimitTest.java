@@ -1,0 +1,25 @@
+package org.nauset.client.reader.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class BlockAgeLimitTest {
+    private final BlockAgeLimit limit = new BlockAgeLimit();
+
+    @Test
+    void followsTheBlockIntervalWithinTheRangeOfTheSetting() {
+        limit.recordAdvance(100, 5000);
+        assertThat(limit.getMaxAgeMillis()).isEqualTo(5000);
+        limit.recordAdvance(2, 4000);
+        assertThat(limit.getMaxAgeMillis()).isEqualTo(11_000);
+        limit.recordAdvance(1, 3_600_000);
+        assertThat(limit.getMaxAgeMillis()).isEqualTo(13_000);
+        limit.recordAdvance(1, 0);
+        assertThat(limit.getMaxAgeMillis()).isGreaterThan(11_000);
+        for (int index = 0; index < 20; index++) {
+            limit.recordAdvance(1, 500);
+        }
+        assertThat(limit.getMaxAgeMillis()).isEqualTo(5000);
+    }
+}

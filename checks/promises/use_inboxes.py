@@ -326,8 +326,14 @@ class InboxCheck(StorageCheck):
 
     def check_secrecy(self) -> None:
         """Another member's keyring opens nothing, even with a recipient's reader key."""
-        entries = parse_lines(run_checked(*self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER), "--count", LINES_PER_SUBMIT))
-        statuses = {(entry["status"], entry["payload_base64"]) for entry in entries}
+
+        def read_entry(ordinal: int) -> dict:
+            """The command ends at each entry that it cannot open."""
+            (entry,) = parse_lines(run_nauset(*self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER, ordinal), "--count=1").stdout)
+            return entry
+
+        with ThreadPoolExecutor(4) as executor:
+            statuses = {(entry["status"], entry["payload_base64"]) for entry in executor.map(read_entry, range(LINES_PER_SUBMIT))}
         self.check_condition(statuses == {("key_unavailable", None)}, "sealed_secrecy", f"the outsider has statuses={statuses}")
 
     def check_files(self) -> None:

@@ -162,9 +162,25 @@ class SealingProcessTest {
 
     /** The plaintext of each valid entry, and the status of any other. */
     private List<String> readInbox(String keyringName) throws Exception {
-        return runCommand("inbox", "tail", readerOption, getKeyringOption(keyringName), "--from=0", "--count=4")
-                .parseLines()
-                .stream()
+        List<JsonNode> entries = new ArrayList<>();
+        while (entries.size() < 4) {
+            var result = runCommand(
+                    "inbox",
+                    "tail",
+                    readerOption,
+                    getKeyringOption(keyringName),
+                    "--from=" + entries.size(),
+                    "--count=" + (4 - entries.size()));
+            assertThat(result.parseLines()).as(result.errors()).isNotEmpty();
+            entries.addAll(result.parseLines());
+            if (entries.getLast().get("status").asText().equals("key_unavailable")) {
+                result.assertFailure("give it up with --from=" + entries.size());
+            } else {
+                assertThat(entries).hasSize(4);
+                result.assertSuccess();
+            }
+        }
+        return entries.stream()
                 .map(entry -> entry.get("status").asText().equals("valid")
                         ? decodePayload(entry)
                         : entry.get("status").asText())

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 /** {@code nauset tail}. */
 @Command(
         name = "tail",
-        description = "Prints verified entries as JSON lines, and waits for future positions.",
+        description = "Prints verified entries as JSON lines, and waits for future ones.",
         footer = "%nNeeds a reader's configuration, and changes validator when one fails, lies or lags. A line"
                 + " has `position`, `kind`, `member`, `gateway`, `sequence`, `ordinal`, `height`, `timestamp`,"
                 + " any `attributes` and `payload_base64`. A watermark's line has `watermark` and"
@@ -34,7 +34,10 @@ public final class TailCommand implements Runnable {
     ConfigOption configOption;
 
     static final class StartOptions {
-        @Option(names = "--from", paramLabel = "P", description = "The first position, or latest for the current end.")
+        @Option(
+                names = "--from",
+                paramLabel = "P",
+                description = "The first position, at most the current end, or latest for that end.")
         String position = "";
 
         @Option(

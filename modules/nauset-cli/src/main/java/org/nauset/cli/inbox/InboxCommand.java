@@ -76,12 +76,17 @@ public final class InboxCommand {
     @Command(
             name = "tail",
             description = "Prints verified entries with their plaintext as JSON lines, and waits for future ones.",
-            footer = "%nA line has the fields of an inbox entry of the HTTP reader.")
+            footer = "%nA line has the fields of an inbox entry of the HTTP reader. After one with the status"
+                    + " `key_unavailable`, the command fails.")
     void printEntries(
             @Mixin ConfigOption configOption,
             @Option(names = "--keyring", required = true, paramLabel = "DIR", description = KEYRING_DESCRIPTION)
                     Path keyringDirectory,
-            @Option(names = "--from", required = true, paramLabel = "N", description = "The first ordinal.")
+            @Option(
+                            names = "--from",
+                            required = true,
+                            paramLabel = "N",
+                            description = "The first ordinal, at most the current end.")
                     long fromOrdinal,
             @Option(names = "--validator", paramLabel = "I", description = "Read from this validator only.") @Nullable
                     Integer validatorIndex,

@@ -10,8 +10,9 @@ from kafka_processes import KafkaProcesses
 from reader_deployment import CURSOR_NAMES, ReaderDeployment, create_payload, wait_until
 
 BATCH_SIZE = 1000
-# The transaction stays open until the task ends.
+# The transaction stays open until the task ends. The worker uses transactions although they are not required.
 OPEN_TRANSACTION: dict[str, object] = {
+    "exactly.once.support": "requested",
     "transaction.boundary": "interval",
     "transaction.boundary.interval.ms": 900_000,
     "producer.override.transaction.timeout.ms": 900_000,
@@ -69,9 +70,11 @@ class Check:
             self.kafka.configure_connector(stream, stream, overrides)
             self.kafka.call_worker("PUT", f"/connectors/{stream}/resume")
 
-    def restart_worker(self) -> None:
-        self.kafka.worker.kill_process()
-        self.kafka.worker.start_process()
+    def wait_for_failure(self, name: str, cause: str) -> None:
+        wait_until(
+            f"connector={name} fails with cause={cause!r}",
+            lambda: any(cause in task.get("trace", "") for task in self.kafka.list_tasks(name)),
+        )
 
     def copy_history(self) -> None:
         self.deployment.submit_payments([BATCH_SIZE])
@@ -86,7 +89,7 @@ class Check:
         self.wait_for_payments("open transactions hold new entries", written_records)
         if max(map(count_payments, self.committed_records.values())) != BATCH_SIZE:
             raise SystemExit("a transaction was committed before the kill")
-        self.restart_worker()
+        self.kafka.restart_worker()
         self.restart_connectors({})
         self.wait_for_payments("the aborted entries are written again", self.committed_records)
 
@@ -97,24 +100,32 @@ class Check:
             for index in range(100):
                 if index == 80:
                     wait_until("the load reaches Kafka", lambda: count_payments(records) > start_count)
-                    self.restart_worker()
+                    self.kafka.restart_worker()
                 time.sleep(0.05)
                 yield 50
 
         self.deployment.submit_payments(generate_batch_sizes())
         self.wait_for_payments("the load is committed", self.committed_records)
 
+    def run_worker_without_transactions(self) -> None:
+        """Such a worker would repeat the entries since its last offset after a kill."""
+        self.kafka.restart_worker({"exactly.once.source.support": "disabled"})
+        self.deployment.submit_payments([BATCH_SIZE])
+        for stream in CURSOR_NAMES:
+            self.wait_for_failure(stream, "this worker uses no transactions")
+        self.kafka.restart_worker()
+        self.wait_for_payments("a worker with transactions has resumed", self.committed_records)
+
+    def start_beyond_the_end(self) -> None:
+        self.kafka.configure_connector("ahead", "inbox", {"nauset.from": self.deployment.payment_count + 1})
+        self.wait_for_failure("ahead", f"exceeds the end at ordinal={self.deployment.payment_count}")
+
     def install_missing_key(self) -> None:
         keyring_directory = self.deployment.directory / "empty-keyring"
         keyring_directory.mkdir(mode=0o700)
         records = self.collect_records("late-key", "read_committed")
         self.kafka.configure_connector("late-key", "inbox", {"nauset.keyring": keyring_directory})
-        wait_until(
-            "the task fails with the cause",
-            lambda: any(
-                "ordinal=0 has status=key_unavailable" in task.get("trace", "") for task in self.kafka.list_tasks("late-key")
-            ),
-        )
+        self.wait_for_failure("late-key", "ordinal=0 has status=key_unavailable")
         for file in self.deployment.keyring_directory.glob("*.key"):
             (keyring_directory / file.name).hardlink_to(file)
         self.kafka.call_worker("POST", "/connectors/late-key/tasks/0/restart")
@@ -159,6 +170,8 @@ def main() -> None:
         check.copy_history()
         check.kill_worker_inside_transaction()
         check.kill_worker_under_load()
+        check.run_worker_without_transactions()
+        check.start_beyond_the_end()
         check.install_missing_key()
         check.compare_topics()
         check.rewind_offset()

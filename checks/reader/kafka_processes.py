@@ -74,9 +74,15 @@ class KafkaProcesses:
         for name in ("config", "offset", "status"):
             properties |= {f"{name}.storage.topic": f"connect-{name}", f"{name}.storage.replication.factor": 1}
         properties |= {f"{prefix}enable.metrics.push": "false" for prefix in ("", "producer.", "consumer.")}
+        self.worker_properties = properties
         main_class = "org.apache.kafka.connect.cli.ConnectDistributed"
         command: list[object] = [*self.java_command, main_class, self.write_properties("worker", properties)]
         self.worker = self.deployment.start_server(port, command, signal.SIGKILL)
+
+    def restart_worker(self, overrides: dict[str, object] | None = None) -> None:
+        self.worker.kill_process()
+        self.write_properties("worker", self.worker_properties | (overrides or {}))
+        self.worker.start_process()
 
     def call_worker(self, method: str, path: str, document: object = None) -> dict:
         """Repeats an idempotent request while the worker starts or rebalances."""

@@ -1,5 +1,6 @@
 package org.nauset.kafka;
 
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
@@ -11,12 +12,14 @@ import org.apache.kafka.common.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.line.StreamKind;
 import org.nauset.protocol.encoding.ByteReader;
+import org.nauset.protocol.genesis.Genesis;
 
 /**
  * The validated properties of one connector.
  *
  * @param keyringDirectory null for the order
  * @param fromCursor applies only while Kafka has no offset for the stream
+ * @param requiresTransactions whether the task must fail on a worker that gives it none
  */
 record ConnectorSettings(
         Path configFile,
@@ -24,7 +27,8 @@ record ConnectorSettings(
         @Nullable Path keyringDirectory,
         String topic,
         long fromCursor,
-        long watermarkIntervalMillis) {
+        long watermarkIntervalMillis,
+        boolean requiresTransactions) {
     static final String STREAM = "nauset.stream";
 
     private static final String CONFIG = "nauset.config";
@@ -35,6 +39,11 @@ record ConnectorSettings(
     private static final String TOPIC = "topic";
     private static final String EXACTLY_ONCE_SUPPORT = "exactly.once.support";
     private static final String ERRORS_TOLERANCE = "errors.tolerance";
+    private static final String TRANSACTION_BOUNDARY = "transaction.boundary";
+    private static final String MAX_REQUEST_SIZE = "producer.override.max.request.size";
+
+    /** Above the Base64 form of the largest payload that any reconfiguration can allow. */
+    private static final long MAX_RECORD_BYTES = 2 << 20;
 
     static final ConfigDef DEFINITION = new ConfigDef()
             .define(CONFIG, ConfigDef.Type.STRING, Importance.HIGH, "The TOML file of a reader, on every worker.")
@@ -93,7 +102,19 @@ record ConnectorSettings(
             throw new ConfigException(EXACTLY_ONCE_SUPPORT
                     + " is missing; expected required, or requested if the topic's consumers discard duplicates");
         }
-        if (Objects.toString(properties.get(ERRORS_TOLERANCE), "").strip().equalsIgnoreCase("all")) {
+        boolean requiresTransactions =
+                !getProperty(properties, EXACTLY_ONCE_SUPPORT).equals("requested");
+        if (requiresTransactions
+                && !getProperty(properties, TRANSACTION_BOUNDARY).equals("connector")) {
+            throw new ConfigException(EXACTLY_ONCE_SUPPORT + "=required needs " + TRANSACTION_BOUNDARY
+                    + "=connector, without which the task cannot detect a worker that uses no transactions");
+        }
+        Long maxRequestBytes = Longs.tryParse(getProperty(properties, MAX_REQUEST_SIZE));
+        if (maxRequestBytes == null || maxRequestBytes < MAX_RECORD_BYTES) {
+            throw new ConfigException("one large payload would stop the task; expected at least " + MAX_RECORD_BYTES
+                    + " in " + MAX_REQUEST_SIZE + ", and in the topic's max.message.bytes");
+        }
+        if (getProperty(properties, ERRORS_TOLERANCE).equals("all")) {
             throw new ConfigException(ERRORS_TOLERANCE
                     + "=all would skip the entries that a converter or the producer fails on; expected none");
         }
@@ -112,6 +133,18 @@ record ConnectorSettings(
                 keyring == null ? null : Path.of(keyring),
                 config.getString(TOPIC),
                 config.getLong(FROM),
-                config.getLong(WATERMARK_INTERVAL));
+                config.getLong(WATERMARK_INTERVAL),
+                requiresTransactions);
+    }
+
+    /** One field, because the worker looks an offset up by its partition's JSON, and its REST API reorders several. */
+    Map<String, String> createPartition(Genesis genesis, int memberIndex) {
+        return Map.of(
+                "stream", kind.formatStreamId(genesis.computeSigningContext().clusterId(), memberIndex));
+    }
+
+    /** Normalized as by the worker; empty if it is missing. */
+    private static String getProperty(Map<String, String> properties, String name) {
+        return Objects.toString(properties.get(name), "").strip().toLowerCase(Locale.ROOT);
     }
 }

@@ -7,10 +7,13 @@ import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.connect.connector.Task;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.source.ConnectorTransactionBoundaries;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.line.StreamKind;
+import org.nauset.client.ClientConfig;
+import org.nauset.protocol.file.GenesisFile;
 
 /** Copies the order or an inbox to one partition. It has one task, because the stream is one sequence. */
 public final class NausetSourceConnector extends SourceConnector {
@@ -52,9 +55,26 @@ public final class NausetSourceConnector extends SourceConnector {
     }
 
     @Override
+    public ConnectorTransactionBoundaries canDefineTransactionBoundaries(Map<String, String> properties) {
+        return ConnectorTransactionBoundaries.SUPPORTED;
+    }
+
+    @Override
     public boolean alterOffsets(Map<String, String> properties, Map<Map<String, ?>, @Nullable Map<String, ?>> offsets) {
-        StreamKind kind = ConnectorSettings.parseProperties(properties).kind();
-        offsets.values().stream().filter(Objects::nonNull).forEach(fields -> StreamOffset.parseFields(kind, fields));
+        ConnectorSettings settings = ConnectorSettings.parseProperties(properties);
+        offsets.forEach((partition, fields) -> {
+            // Any offset may be deleted, also that of an earlier cluster.
+            if (fields != null) {
+                StreamOffset.parseFields(settings.kind(), fields);
+                ClientConfig config = ClientConfig.read(settings.configFile());
+                Map<String, String> expected =
+                        settings.createPartition(GenesisFile.read(config.genesisFile()), config.memberIndex());
+                if (!expected.equals(partition)) {
+                    throw new ConnectException(
+                            "the task would ignore the offset of partition=" + partition + "; expected " + expected);
+                }
+            }
+        });
         return true;
     }
 

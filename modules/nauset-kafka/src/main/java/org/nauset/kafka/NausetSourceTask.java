@@ -4,8 +4,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
+import org.apache.kafka.connect.source.TransactionContext;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
@@ -13,7 +15,6 @@ import org.nauset.client.Credentials;
 import org.nauset.client.inbox.InboxReader;
 import org.nauset.client.line.LineStream;
 import org.nauset.client.line.LineStreams;
-import org.nauset.client.line.StreamKind;
 import org.nauset.client.reader.EntryReader;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.sealing.Keyring;
@@ -32,15 +33,15 @@ public final class NausetSourceTask extends SourceTask {
     @Override
     public void start(Map<String, String> properties) {
         ConnectorSettings settings = ConnectorSettings.parseProperties(properties);
+        // Kafka checks exactly.once.support only when a configuration is submitted, not when a worker starts a task.
+        if (settings.requiresTransactions() && context.transactionContext() == null) {
+            throw new ConnectException("this worker uses no transactions, so it could repeat entries; expected"
+                    + " exactly.once.source.support=enabled on a worker in distributed mode");
+        }
         ClientConfig config = ClientConfig.read(settings.configFile());
         clientContext = ClientContext.open(config);
         Credentials credentials = config.readCredentials(clientContext.getGenesis(), CallerRole.READER);
-        // One field, because the worker looks an offset up by its partition's JSON, and its REST API reorders several.
-        Map<String, String> partition = Map.of(
-                "stream",
-                clientContext.getSigningContext().clusterId().toBytes().toHex() + "/"
-                        + settings.kind().getName()
-                        + (settings.kind() == StreamKind.INBOX ? "/" + config.memberIndex() : ""));
+        Map<String, String> partition = settings.createPartition(clientContext.getGenesis(), config.memberIndex());
         Map<String, Object> storedFields = context.offsetStorageReader().offset(partition);
         StreamOffset offset = storedFields == null
                 ? new StreamOffset(settings.fromCursor(), 0)
@@ -55,7 +56,13 @@ public final class NausetSourceTask extends SourceTask {
 
     @Override
     public List<SourceRecord> poll() {
-        return Objects.requireNonNull(source).readBatch();
+        List<SourceRecord> records = Objects.requireNonNull(source).readBatch();
+        TransactionContext transactions = context.transactionContext();
+        if (transactions != null && !records.isEmpty()) {
+            // It takes effect after this batch.
+            transactions.commitTransaction();
+        }
+        return records;
     }
 
     @Override

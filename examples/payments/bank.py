@@ -9,14 +9,19 @@ import time
 from pathlib import Path
 
 import rulebook
-from services import Service
+from services import RefusalError, Service
 
 ORDER_SCHEMA = """CREATE TABLE IF NOT EXISTS orders (reference text PRIMARY KEY, customer text NOT NULL, cents bigint NOT NULL,
     payload blob NOT NULL, outcome text NOT NULL, position bigint)"""
-# An order is debited when it is saved. Only a receipt, an answer or a watermark gives it a status that refunds it.
+# Below the gateway's key retention, so that a forgotten order is past its deadline and cannot be paid again.
+MAX_ANSWER_SECONDS = 86_400
+START_ORDER = "UPDATE orders SET outcome = 'pending' WHERE reference = ? AND outcome = 'saved'"
+FINISH_ORDER = "UPDATE orders SET outcome = ?, position = ? WHERE reference = ? AND outcome IN ('pending', 'unknown')"
+# An order is debited when it is saved. Only the end of its first attempt, an answer or a watermark can refund it.
 SELECT_STATEMENT = """
     SELECT orders.reference, customer, coalesce(status, outcome),
-        CASE WHEN coalesce(status, outcome) IN ('pending', 'final', 'open', 'accepted') THEN -orders.cents ELSE 0 END
+        CASE WHEN coalesce(status, outcome) IN ('saved', 'pending', 'unknown', 'final', 'open', 'accepted')
+            THEN -orders.cents ELSE 0 END
     FROM orders LEFT JOIN payments USING (position)
     UNION ALL
     SELECT reference, account, status, CASE WHEN status = 'accepted' THEN cents ELSE 0 END FROM payments WHERE payee = ?
@@ -33,6 +38,7 @@ class Bank:
         self.customer = arguments.customer
         self.gateway = Service(arguments.gateway, arguments.dir / "gateway-state/token")
         self.reader = Service(arguments.reader, arguments.dir / "reader-state/token")
+        self.unanswerable_positions: set[int] = set()
         self.database = sqlite3.connect(arguments.dir / "bank.sqlite")
         with self.database:
             for statement in [*rulebook.SCHEMA, ORDER_SCHEMA]:
@@ -44,51 +50,82 @@ class Bank:
         message |= {"cents": cents, "answer_by": get_now_millis() + answer_seconds * 1000}
         if not rulebook.is_valid_message(message):
             raise SystemExit(f"expected names that match {rulebook.NAME_PATTERN.pattern}, and no negative number")
+        if answer_seconds > MAX_ANSWER_SECONDS:
+            raise SystemExit(f"answer_seconds={answer_seconds}; expected at most {MAX_ANSWER_SECONDS}")
         with self.database:
             self.database.execute(
-                "INSERT INTO orders VALUES (?, ?, ?, ?, 'pending', NULL) ON CONFLICT DO NOTHING",
+                "INSERT INTO orders VALUES (?, ?, ?, ?, 'saved', NULL) ON CONFLICT DO NOTHING",
                 (reference, self.customer, cents, json.dumps(message).encode()),
             )
 
     def submit_orders(self) -> None:
-        for reference, payload in self.database.execute(
-            "SELECT reference, payload FROM orders WHERE outcome = 'pending'"
+        for reference, payload, outcome in self.database.execute(
+            "SELECT reference, payload, outcome FROM orders WHERE outcome IN ('saved', 'pending')"
         ).fetchall():
-            message = json.loads(payload)
-            outcome = self.gateway.submit_message(
+            with self.database:
+                is_first_attempt = outcome == "saved" and self.database.execute(START_ORDER, (reference,)).rowcount == 1
+            outcome, position = self.submit_order(reference, payload)
+            # The gateway may have forgotten an earlier attempt that it has paid.
+            if outcome != "final" and not is_first_attempt:
+                outcome, position = "unknown", None
+            with self.database:
+                self.database.execute(FINISH_ORDER, (outcome, position, reference))
+
+    def submit_order(self, reference: str, payload: bytes) -> tuple[str, int | None]:
+        """Returns the outcome, and the position of its receipt."""
+        message = json.loads(payload)
+        try:
+            reply = self.gateway.submit_message(
                 f"payment:{reference}", payload, rulebook.list_parties(message), message["answer_by"]
             )
-            with self.database:
-                self.database.execute(
-                    "UPDATE orders SET outcome = ?, position = ? WHERE reference = ?",
-                    (outcome["status"], outcome["receipt"]["position"], reference),
-                )
+        except RefusalError as error:
+            # Any other status, such as that of a wrong token, concerns all orders.
+            if error.status_code not in (400, 409, 410, 422):
+                raise
+            logging.warning("reference=%s is refused: %s", reference, error)
+            return "refused" if error.status_code == 400 else "unknown", None
+        return reply["status"], reply["receipt"]["position"]
 
     def answer_payments(self) -> None:
         """The receipt is not needed: the account is credited when the answer appears in this bank's own inbox."""
         query = "SELECT position, payer, account, answer_by FROM payments WHERE status = 'open' AND payee = ?"
         for position, payer, account, answer_by in self.database.execute(query, (self.member_index,)).fetchall():
+            if position in self.unanswerable_positions:
+                continue
             kind = "accepted" if account == self.customer else "rejected"
             message = {"kind": kind, "payer": payer, "payee": self.member_index, "payment_position": position}
             payload = json.dumps(message).encode()
             try:
                 self.gateway.submit_message(f"answer:{position}", payload, rulebook.list_parties(message), answer_by)
-            except ValueError as error:
+            except RefusalError as error:
                 # For example, the payer has left the consortium. Its payment will time out.
                 logging.warning("position=%d cannot be answered: %s", position, error)
+                self.unanswerable_positions.add(position)
 
     def process_inbox(self) -> None:
         """A real bank would never return. The local clock only chooses where this example stops; it decides no payment."""
         start_millis = get_now_millis()
         while True:
-            page = self.reader.read_inbox(self.database.execute("SELECT next_ordinal FROM inbox").fetchone()[0])
+            page = self.reader.read_inbox(self.member_index, *self.database.execute(rulebook.SELECT_CURSOR).fetchone())
             with self.database:
                 for statement, parameters in rulebook.generate_statements(page):
                     self.database.execute(statement, parameters)
+                self.resolve_orders(page["watermark"])
             self.answer_payments()
-            has_open_payment = self.database.execute("SELECT 1 FROM payments WHERE status = 'open'").fetchone()
-            if page["watermark"] >= start_millis and not has_open_payment:
+            open_positions = {row[0] for row in self.database.execute("SELECT position FROM payments WHERE status = 'open'")}
+            has_unknown_order = self.database.execute("SELECT 1 FROM orders WHERE outcome = 'unknown'").fetchone()
+            if page["watermark"] >= start_millis and open_positions <= self.unanswerable_positions and not has_unknown_order:
                 return
+
+    def resolve_orders(self, watermark: int) -> None:
+        """The payer is a party, so its inbox shows whether an order was sent. An entry may be dated at its deadline."""
+        for reference, payload in self.database.execute(
+            "SELECT reference, payload FROM orders WHERE outcome = 'unknown'"
+        ).fetchall():
+            query = "SELECT min(position) FROM payments WHERE payer = ? AND reference = ?"
+            (position,) = self.database.execute(query, (self.member_index, reference)).fetchone()
+            if position is not None or watermark > json.loads(payload)["answer_by"]:
+                self.database.execute(FINISH_ORDER, ("expired" if position is None else "final", position, reference))
 
     def print_statement(self) -> None:
         for reference, account, status, cents in self.database.execute(SELECT_STATEMENT, (self.member_index,)):

@@ -11,6 +11,14 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 
+class RefusalError(Exception):
+    """A response that a repetition would not change."""
+
+    def __init__(self, status_code: int, body: str):
+        super().__init__(f"status_code={status_code}: {body.strip()}")
+        self.status_code = status_code
+
+
 class Service:
     def __init__(self, url: str, token_file: Path):
         self.url = url
@@ -26,7 +34,7 @@ class Service:
                         return json.load(response)
             except urllib.error.HTTPError as error:
                 if error.code != 429 and error.code < 500:
-                    raise ValueError(error.read().decode()) from error
+                    raise RefusalError(error.code, error.read().decode()) from error
                 logging.warning("%s %s: %s", method, path, error.read().decode().strip())
             except (OSError, http.client.HTTPException) as error:
                 logging.warning("%s %s: %r", method, path, error)
@@ -40,8 +48,12 @@ class Service:
         }
         return self.send_request("PUT", f"/v1/instructions/{key}", query, payload)
 
-    def read_inbox(self, from_ordinal: int) -> dict:
-        page = self.send_request("GET", "/v1/inbox", {"from_ordinal": from_ordinal, "wait_seconds": 1})
+    def read_inbox(self, member_index: int, from_ordinal: int, stream: str) -> dict:
+        """stream is that of the page which gave from_ordinal, or empty before the first page. The reader refuses another."""
+        query: dict[str, object] = {"from_ordinal": from_ordinal, "wait_seconds": 1}
+        page = self.send_request("GET", "/v1/inbox", query | ({"stream": stream} if stream else {}))
+        if not page["stream"].endswith(f"/inbox/{member_index}"):
+            raise SystemExit(f"the reader has stream={page['stream']}; expected the inbox of member_index={member_index}")
         if page["entries"] and page["entries"][-1]["status"] == "key_unavailable":
             logging.warning("ordinal=%d waits for its key in the reader's keyring", page["next_ordinal"])
         return page

@@ -29,7 +29,10 @@ CLOSE_CYCLE = """
 
 
 def run_transaction(statements: Iterable[tuple[str, dict]]) -> str:
-    """Each parameter is an integer or matches rulebook.NAME_PATTERN, and psql quotes it. The lock orders concurrent agents."""
+    """Each parameter is an integer, a stream or matches rulebook.NAME_PATTERN, and psql quotes it.
+
+    The lock orders concurrent agents.
+    """
     lines = ["SET client_min_messages = warning;", "DO $$BEGIN PERFORM pg_advisory_xact_lock(0); END$$;"]
     for statement, parameters in statements:
         lines += [f"\\set {name} {value}" for name, value in parameters.items()]
@@ -56,12 +59,13 @@ def main() -> None:
     reader = Service(arguments.reader, arguments.token_file)
     cut_off_millis = arguments.cut_off * 1000
     run_transaction((statement, {}) for statement in [*rulebook.SCHEMA, *SCHEMA])
-    next_ordinal, watermark = int(run_transaction([("SELECT next_ordinal FROM inbox", {})])), 0
+    saved_ordinal, stream = run_transaction([(rulebook.SELECT_CURSOR, {})]).strip().split("|")
+    next_ordinal, watermark = int(saved_ordinal), 0
     # Only the watermark proves that the cycle is complete.
     while watermark < cut_off_millis:
-        page = reader.read_inbox(next_ordinal)
+        page = reader.read_inbox(rulebook.AGENT_INDEX, next_ordinal, stream)
         run_transaction(rulebook.generate_statements(page))
-        next_ordinal, watermark = page["next_ordinal"], page["watermark"]
+        next_ordinal, watermark, stream = page["next_ordinal"], page["watermark"], page["stream"]
     run_transaction([(CLOSE_CYCLE, {"cut_off": cut_off_millis})])
 
 

@@ -329,7 +329,8 @@ class InboxCheck(StorageCheck):
 
         def read_entry(ordinal: int) -> dict:
             """The command ends at each entry that it cannot open."""
-            (entry,) = parse_lines(run_nauset(*self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER, ordinal), "--count=1").stdout)
+            arguments = self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER, ordinal)
+            (entry,) = parse_lines(run_nauset(*arguments, "--count=1").stdout)
             return entry
 
         with ThreadPoolExecutor(4) as executor:

@@ -10,6 +10,7 @@ export type ClientErrorCode =
   | "OUTCOME_UNKNOWN"
   | "CLOSED"
   | "PRUNED"
+  | "NOT_FOUND"
   | "REVOKED"
   | "NOT_ENROLLED"
   | "FORBIDDEN"

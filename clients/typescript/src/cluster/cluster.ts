@@ -38,6 +38,8 @@ export class Cluster {
   readonly homeIndex: number;
   readonly committeeListeners = new Set<() => void>();
   committee: Committee;
+  /** The last block that has the inbox of the key's member, if that member is removed. */
+  removalHeight: bigint | undefined;
   private readonly environment: Environment;
   private readonly addresses: Record<number, string>;
   private readonly proxyAddress: string | undefined;
@@ -118,9 +120,15 @@ export class Cluster {
   /** @param proofs of the epochs after previousEpoch, of which another validator may have supplied some meanwhile */
   private addEpochProofs(previousEpoch: number, proofs: Buffer[]): void {
     const known = this.committee;
+    const hasOwnMember = ({ members }: Committee) =>
+      members.some((member) => member.memberIndex === this.credentials.memberIndex);
     try {
       for (const proof of proofs.slice(known.epoch - previousEpoch)) {
-        this.committee = verifyEpochProof(this.genesis, this.committee, proof);
+        const { committee, height } = verifyEpochProof(this.genesis, this.committee, proof);
+        if (hasOwnMember(this.committee) && !hasOwnMember(committee)) {
+          this.removalHeight = height;
+        }
+        this.committee = committee;
         this.epochProofs.push(Buffer.from(proof));
         this.recordNames();
       }

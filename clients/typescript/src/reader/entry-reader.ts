@@ -16,6 +16,7 @@ export class EntryReader extends Reader<Entry> {
     options: ClusterOptions = {},
   ): EntryReader {
     const feed: Feed = {
+      endsWithRemoval: false,
       openStream: (channel, position, signal) =>
         verifyBlocks(genesis, channel.openStream("ReadEntries", { fromPosition: `${position}` }, signal), position),
       async requestHead(channel, _knownHeight, signal) {

@@ -4,7 +4,9 @@
  */
 import { Notifier, createScope, startInterval, waitForDelay } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
+import { createEndQuery } from "../cluster/end-query.js";
 import { type Link, LinkPool } from "../cluster/link-pool.js";
+import { queryCommitteeWithRetries } from "../cluster/quorum.js";
 import { ClientError } from "../errors.js";
 import type { Channel } from "../transport/channel.js";
 import type { Head, VerifiedBlock } from "../wire/block.js";
@@ -20,6 +22,8 @@ const MAX_TOLERATED_DELAY_MILLIS = 60_000;
 /** A source of a reader that is behind must deliver block time this much faster than real time. */
 const MIN_CATCH_UP_FACTOR = 1.25;
 const HOME_RETURN_MILLIS = 30_000;
+/** An idle cluster with a quorum certifies two blocks per second. */
+const HEAD_TIMEOUT_MILLIS = 5_000;
 const MAX_BUFFERED_BYTES = 16 << 20;
 /** The memory of an entry, besides its payload. */
 const ENTRY_OVERHEAD_BYTES = 1024;
@@ -34,6 +38,8 @@ export interface HeadReport {
 }
 
 export interface Feed {
+  /** Whether the removal of the reader's member ends the sequence. */
+  endsWithRemoval: boolean;
   openStream(channel: Channel, fromIndex: bigint, signal: AbortSignal): AsyncIterable<VerifiedBlock>;
   requestHead(channel: Channel, knownHeight: bigint, signal: AbortSignal): Promise<HeadReport>;
 }
@@ -56,6 +62,12 @@ export class Follower {
   /** The index after the last buffered entry. */
   private endIndex: bigint;
   private newestHead: Head | undefined;
+  /** When newestHead was last replaced. The first one may have any age. */
+  private advanceMillis = -Infinity;
+  /** That of the query for startHeight. */
+  private startScope: AbortController | undefined;
+  /** Covers every entry that was final when the reader started. */
+  private startHeight: bigint | undefined;
   private source: Source | undefined;
   private toleratedDelayMillis = MIN_TOLERATED_DELAY_MILLIS;
   private readonly reportedEndIndexes = new WeakMap<Link, bigint>();
@@ -85,13 +97,16 @@ export class Follower {
       this.signal,
     );
     this.pool.start();
-    startInterval(cluster.clock, TICK_MILLIS, this.signal, () => this.checkSource());
+    startInterval(cluster.clock, TICK_MILLIS, this.signal, () => {
+      this.checkEnd();
+      this.checkSource();
+    });
   }
 
   /** Waits for a block, or for a head that proves a later time than watermarkMillis for the entries taken so far. */
   async takeBlock(watermarkMillis: bigint): Promise<VerifiedBlock> {
     const hasLaterHead = () =>
-      this.newestHead !== undefined && !this.isBehind() && this.newestHead.header.timestampMillis > watermarkMillis;
+      this.newestHead?.endIndex === this.endIndex && this.newestHead.header.timestampMillis > watermarkMillis;
     await this.notifier.waitUntil(() => this.blocks.length > 0 || hasLaterHead(), this.signal);
     const block = this.blocks.shift();
     if (block === undefined) {
@@ -100,6 +115,16 @@ export class Follower {
     this.bufferedBytes -= computeBufferedBytes(block);
     this.notifier.notifyAll();
     return block;
+  }
+
+  /** Returns undefined only if recent heads show that every entry has arrived. */
+  findDelayError(): ClientError | undefined {
+    const head = this.newestHead;
+    if (head === undefined || this.cluster.clock.getMillis() - this.advanceMillis >= HEAD_TIMEOUT_MILLIS) {
+      return new ClientError("UNAVAILABLE", "no connected validator has shown a new checkpoint recently");
+    }
+    const message = `the reader is at index=${this.endIndex}, and the newest verified end at index=${head.endIndex}`;
+    return head.endIndex === this.endIndex ? undefined : new ClientError("UNAVAILABLE", message);
   }
 
   getSourceIndex(): number | undefined {
@@ -118,9 +143,41 @@ export class Follower {
 
   private recordHead({ header, endIndex }: Head): void {
     if (!this.signal.aborted && header.height > (this.newestHead?.header.height ?? 0n)) {
+      this.advanceMillis = this.newestHead === undefined ? -Infinity : this.cluster.clock.getMillis();
       this.newestHead = { header, endIndex };
     }
     this.notifier.notifyAll();
+  }
+
+  /** A first index beyond a current end belongs to another sequence, and waiting for it would skip entries. */
+  private checkEnd(): void {
+    const head = this.newestHead;
+    if (head === undefined) {
+      return;
+    }
+    const { height } = head.header;
+    const isFinal = this.feed.endsWithRemoval && height >= (this.cluster.removalHeight ?? Infinity);
+    if (head.endIndex >= this.endIndex) {
+      this.startScope?.abort();
+      if (isFinal && !this.isBehind()) {
+        // Fewer than f + 1 validators may retain the removal, and so report it.
+        this.scope.abort(
+          new ClientError("REVOKED", `the member is removed, and its inbox ends at index=${head.endIndex}`),
+        );
+      }
+    } else if (isFinal || height >= (this.startHeight ?? Infinity)) {
+      const message = `fromIndex=${this.endIndex} exceeds the end at index=${head.endIndex}`;
+      this.scope.abort(new ClientError("NOT_FOUND", `${message}, so it may come from another cluster or member`));
+    } else if (this.startScope === undefined) {
+      const scope = (this.startScope = createScope(this.signal));
+      queryCommitteeWithRetries(this.cluster, scope.signal, createEndQuery(this.cluster)).then(
+        (end) => (this.startHeight = end.header.height),
+        () => {
+          scope.abort();
+          this.startScope = undefined;
+        },
+      );
+    }
   }
 
   private async pollHeads(link: Link): Promise<void> {
@@ -207,6 +264,8 @@ export class Follower {
       for await (const block of this.feed.openStream(link.channel, this.endIndex, signal)) {
         signal.throwIfAborted();
         this.addBlock(source, block);
+        // Otherwise, all received blocks are verified before any timer or socket of the process is served.
+        await waitForDelay(this.cluster.clock, 0, signal);
         await this.notifier.waitUntil(() => this.bufferedBytes < MAX_BUFFERED_BYTES, signal);
       }
       throw new Error("the validator ended the stream");

@@ -41,6 +41,7 @@ export class InboxReader extends Reader<InboxEntry> {
   ): InboxReader {
     const { memberIndex } = credentials;
     const feed: Feed = {
+      endsWithRemoval: true,
       async *openStream(channel, ordinal, signal) {
         const chunks = channel.openStream("ReadInbox", { fromOrdinal: `${ordinal}` }, signal);
         for await (const block of verifyInboxBlocks(genesis, memberIndex, chunks, ordinal)) {

@@ -1,6 +1,7 @@
 /** What the readers of the order and of an inbox share. */
 import { TimeoutError, runWithTimeout } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
+import { ClientError } from "../errors.js";
 import type { VerifiedBlock } from "../wire/block.js";
 import type { BlockHeader } from "../wire/checkpoint.js";
 import { type Feed, Follower } from "./follower.js";
@@ -25,7 +26,10 @@ export abstract class Reader<Item> {
   private hasUndecidedEntry = false;
   /** Outlives a call that times out, so that no block is lost. */
   private nextBlock: Promise<Block<Item>> | undefined;
+  /** Whether nextBlock has entries. */
+  private hasTakenEntries = false;
   private isReading = false;
+  private hasTimedOut = false;
 
   protected constructor(
     protected readonly cluster: Cluster,
@@ -41,15 +45,18 @@ export abstract class Reader<Item> {
       throw new Error("another call of readBlock is in progress");
     }
     this.isReading = true;
+    this.hasTimedOut = false;
     try {
       const nextBlock = (this.nextBlock ??= this.prepareBlock());
       const block = await (timeoutMillis === Infinity
         ? nextBlock
         : runWithTimeout(this.cluster.clock, timeoutMillis, undefined, () => nextBlock));
       this.nextBlock = undefined;
+      this.hasTakenEntries = false;
       return block;
     } catch (error) {
       if (error instanceof TimeoutError) {
+        this.hasTimedOut = true;
         return undefined;
       }
       throw error;
@@ -58,9 +65,18 @@ export abstract class Reader<Item> {
     }
   }
 
-  /** The newest failure since the last entry. It explains a timeout, but may be one validator's lie. */
+  /**
+   * The newest failure since the last entry, which may be one validator's lie, or else why a read has timed out. After a
+   * timeout, it is undefined only if the sequence is idle.
+   */
   getLastError(): Error | undefined {
-    return this.follower.pool.getLastError();
+    const error = this.follower.pool.getLastError();
+    if (error !== undefined || !this.hasTimedOut) {
+      return error;
+    }
+    return this.hasTakenEntries
+      ? new ClientError("UNAVAILABLE", "the next block was not ready within the timeout")
+      : this.follower.findDelayError();
   }
 
   /** The validator that streams the entries. */
@@ -88,6 +104,7 @@ export abstract class Reader<Item> {
   private async prepareBlock(): Promise<Block<Item>> {
     const block = await this.follower.takeBlock(this.takenMillis);
     const { header } = block;
+    this.hasTakenEntries = block.entries.length > 0;
     const entries = await this.convertEntries(block);
     this.takenMillis = header.timestampMillis > this.takenMillis ? header.timestampMillis : this.takenMillis;
     if (!this.hasUndecidedEntry) {

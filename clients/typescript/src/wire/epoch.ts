@@ -63,8 +63,12 @@ export function computeQuorumSize(validatorCount: number): number {
   return validatorCount - computeFaultBound(validatorCount);
 }
 
-/** Returns the committee of the epoch after previous. */
-export function verifyEpochProof(genesis: Genesis, previous: Committee, proof: Buffer): Committee {
+/** Returns the committee of the epoch after previous, and the height of the last block of previous. */
+export function verifyEpochProof(
+  genesis: Genesis,
+  previous: Committee,
+  proof: Buffer,
+): { committee: Committee; height: bigint } {
   const reader = new ByteReader(proof);
   const recordType = reader.readInteger(1);
   const statementOffset = reader.getOffset();
@@ -104,7 +108,7 @@ export function verifyEpochProof(genesis: Genesis, previous: Committee, proof: B
   if (approvalCount < quorumSize) {
     throw new VerificationError(`epoch=${committee.epoch} has approvalCount=${approvalCount}; expected ${quorumSize}`);
   }
-  return committee;
+  return { committee, height: header.height };
 }
 
 function readCommittee(reader: ByteReader): Committee {

@@ -201,7 +201,11 @@ test("epoch proofs", async () => {
   ledger.startEpoch({});
   const first = createGenesisCommittee(genesis);
   const { fixed_votes: _votes, ...parameters } = genesis.document.parameters;
-  assert.deepEqual(verifyEpochProof(genesis, first, ledger.epochProofs[0]!), { ...first, epoch: 1, parameters });
+  assert.deepEqual(verifyEpochProof(genesis, first, ledger.epochProofs[0]!).committee, {
+    ...first,
+    epoch: 1,
+    parameters,
+  });
   await assertUnforgeable(ledger.epochProofs[0]!, (proof, emit) => emit(verifyEpochProof(genesis, first, proof)));
 });
 

@@ -1,7 +1,7 @@
 /** Readers among validators of which f, their own included, fail or lie. All times are virtual. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Block, type Entry, type InboxEntry, Keyring } from "../../src/index.js";
+import { type Block, type Entry, EntryReader, type InboxEntry, Keyring } from "../../src/index.js";
 import { PayloadSealer } from "../../src/sealing/sealer.js";
 import { KeyDirectory } from "../../src/wire/directory.js";
 import { FakeCluster } from "../support/fake-cluster.js";
@@ -84,11 +84,12 @@ for (const [readerName, openReader] of Object.entries(READERS)) {
   for (const [description, faults] of Object.entries(FAULTS)) {
     test(`${readerName} continues when f validators ${description}`, async (context) => {
       const cluster = new FakeCluster(context, 7);
+      addEntries(cluster, 1);
       const reader = openReader(cluster, 1n);
       await cluster.clock.advanceTime(1_000);
       cluster.injectFaults(1, () => faults);
       [0, 300, 600, 900].forEach((delayMillis) => cluster.clock.startTimer(delayMillis, () => addEntries(cluster, 3)));
-      assert.ok((await cluster.waitForResult(readEntries(cluster, reader, 1, 12))) < 4_000);
+      assert.ok((await cluster.waitForResult(readEntries(cluster, reader, 1, 13))) < 4_000);
     });
   }
 
@@ -148,6 +149,36 @@ for (const [readerName, openReader] of Object.entries(READERS)) {
     await assert.rejects(cluster.waitForResult(openReader(cluster, 0n).readBlock()), { code: "PRUNED" });
   });
 
+  test(`${readerName} refuses a first index beyond the end, without a watermark`, async (context) => {
+    const cluster = new FakeCluster(context);
+    addEntries(cluster, 2);
+    cluster.injectFaults(1, () => ({ alterReply: (_name, reply) => [{ ...reply, lastSignedRound: "9999" }] }));
+    await assert.rejects(cluster.waitForResult(openReader(cluster, 3n).readBlock()), /NOT_FOUND: .* end at index=2/);
+  });
+
+  test(`${readerName} accepts a first index beyond the head of a lagging validator`, async (context) => {
+    const cluster = new FakeCluster(context);
+    cluster.setAllFaults({ isFrozen: true });
+    cluster.injectFaults(1, () => ({ maxHeight: 1 }));
+    addEntries(cluster, 2);
+    const reader = openReader(cluster, 1n);
+    assert.equal(await cluster.waitForResult(reader.readBlock(20_000)), undefined);
+    cluster.setAllFaults({});
+    await cluster.waitForResult(readEntries(cluster, reader, 1, 2));
+  });
+
+  test(`${readerName} explains a timeout unless recent heads show that it is idle`, async (context) => {
+    const cluster = new FakeCluster(context);
+    const reader = openReader(cluster, 0n);
+    await cluster.waitForResult(reader.readBlock());
+    await cluster.waitForResult(reader.readBlock());
+    assert.equal(await cluster.waitForResult(reader.readBlock(100)), undefined);
+    assert.equal(reader.getLastError(), undefined);
+    cluster.isPaused = true;
+    assert.equal(await cluster.waitForResult(reader.readBlock(6_000)), undefined);
+    assert.match(reader.getLastError()!.message, /^UNAVAILABLE: no connected validator/);
+  });
+
   test(`${readerName} reports a revocation that f + 1 validators claim`, async (context) => {
     const cluster = new FakeCluster(context);
     cluster.setAllFaults({ errorCodes: { "*": "REVOKED" } });
@@ -194,6 +225,41 @@ test("returns a removed member's buffered entries before REVOKED, although they 
     for (;;) await reader.readBlock();
   };
   await assert.rejects(cluster.waitForResult(readForever()), { code: "REVOKED" });
+});
+
+test("ends a removed member's inbox at its last head, although no validator reports that", async (context) => {
+  const cluster = new FakeCluster(context, 7);
+  addEntries(cluster, 2);
+  cluster.ledger.startEpoch({ members: cluster.ledger.committee.members.filter((member) => member.memberIndex !== 1) });
+  const reader = cluster.openInboxReader(undefined, 0n);
+  await cluster.waitForResult(readEntries(cluster, reader, 0, 2));
+  const readForever = async () => {
+    for (;;) await reader.readBlock();
+  };
+  await assert.rejects(cluster.waitForResult(readForever()), { code: "REVOKED" });
+});
+
+test("serves timers between the blocks that have arrived together", async (context) => {
+  const cluster = new FakeCluster(context);
+  [1, 1, 1, 1, 1].forEach((count) => addEntries(cluster, count));
+  const events: string[] = [];
+  const { environment, ledger, readerCredentials, clock } = cluster;
+  const openChannel: typeof environment.openChannel = async (...parameters) => ({
+    ...(await environment.openChannel(...parameters)),
+    async *openStream(): AsyncGenerator<any> {
+      for (const block of ledger.blocks.slice(1, 6)) {
+        events.push("block");
+        clock.startTimer(0, () => events.push("timer"));
+        yield { checkpoint: block.getCheckpoint(), entries: block.entries[0]!.encoded };
+      }
+    },
+  });
+  const reader = EntryReader.open(ledger.genesis, readerCredentials, 0n, {
+    environment: { ...environment, openChannel },
+  });
+  context.after(() => reader.close());
+  await cluster.waitForResult(readEntries(cluster, reader, 0, 5));
+  assert.deepEqual(events.slice(0, 5), ["block", "timer", "block", "timer", "block"]);
 });
 
 test("passes a hostile sender's entries, and stops the watermark at an entry whose key is missing", async (context) => {

@@ -139,7 +139,10 @@ const epochProofs: Buffer[] = epochVectors.epoch_proofs.map(parseHex);
 
 test("follows epoch proofs to a replaced key, which endorses the certificate beside the old one", () => {
   const first = createGenesisCommittee(epochGenesis);
-  const newest = epochProofs.reduce((previous, proof) => verifyEpochProof(epochGenesis, previous, proof), first);
+  const newest = epochProofs.reduce(
+    (previous, proof) => verifyEpochProof(epochGenesis, previous, proof).committee,
+    first,
+  );
   assert.equal(newest.epoch, 2);
   assert.deepEqual(
     newest.members.map((member, index) => member.validatorKey.equals(first.members[index]!.validatorKey)),

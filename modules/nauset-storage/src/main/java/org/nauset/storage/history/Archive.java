@@ -138,9 +138,14 @@ public final class Archive {
                 && current.releaseCheck().requestRelease(height);
     }
 
-    /** The heights that an object store may supply. No listing proves an absence, because a store may hide objects. */
-    LongRanges getObjectHeights() {
-        return archiver != null || inventory.hasReleaseRecords() ? requiredHeights : LongRanges.EMPTY;
+    /** The heights that the archive may hold although its index omits them. No listing proves that a store lacks an object. */
+    LongRanges getPossibleHeights() {
+        Mount current = mount;
+        LongRanges unexaminedHeights =
+                current == null ? LongRanges.from(1) : current.filler().getUnexaminedHeights();
+        return archiver != null || inventory.hasReleaseRecords()
+                ? unexaminedHeights.unite(requiredHeights)
+                : unexaminedHeights;
     }
 
     boolean awaitsObjectListing() {

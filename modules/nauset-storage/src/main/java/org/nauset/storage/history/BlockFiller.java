@@ -43,6 +43,11 @@ final class BlockFiller {
 
     private long discoveryMillis = Long.MIN_VALUE;
 
+    /** The heights above the latest discovery, and those of the discovered files that have no index yet. */
+    private volatile LongRanges unexaminedHeights = LongRanges.from(1);
+
+    private long discoveredHeight;
+
     /** The files whose latest publication has failed. */
     private LongRanges failedNumbers = LongRanges.EMPTY;
 
@@ -71,6 +76,11 @@ final class BlockFiller {
                 .selectRequests(missingHeights)
                 .intersect(getLackingHeights())
                 .subtract(target.getFileHeights(discoveredNumbers));
+    }
+
+    /** The heights that may be in a file whose index is missing. Read it before the index. Thread-safe. */
+    LongRanges getUnexaminedHeights() {
+        return unexaminedHeights;
     }
 
     /** Returns false if the block is not needed here. Thread-safe. */
@@ -202,17 +212,29 @@ final class BlockFiller {
 
     /** Lists only the subdirectories that have a gap, so a complete history costs nothing. */
     private void discoverFiles() throws IOException {
-        if (context.nowMillis >= discoveryMillis && discoveredNumbers.isEmpty()) {
-            discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
-            LongRanges gaps = LongRanges.of(1, context.tipHeight)
-                    .intersect(getLackingHeights().unite(optionalHeights))
-                    .subtract(target.getTier().getHeights())
-                    .subtract(supply.getHeights());
-            if (!gaps.isEmpty()) {
-                discoveredNumbers = new TreeListing(target.getIndex().getFiles().getDisk(), FileKind.BLOCKS)
-                        .findNumbers(target.getFileNumbers(gaps));
-            }
+        if (!discoveredNumbers.isEmpty()) {
+            return;
         }
+        // Between the periodic searches, only new heights are searched.
+        boolean isDue = context.nowMillis >= discoveryMillis;
+        LongRanges searchedHeights = LongRanges.of(isDue ? 1 : discoveredHeight + 1, context.tipHeight);
+        if (isDue) {
+            discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;
+        }
+        discoveredHeight = Math.max(discoveredHeight, searchedHeights.getLast());
+        LongRanges gaps = searchedHeights
+                .intersect(requiredHeights.get().unite(optionalHeights))
+                .subtract(target.getTier().getHeights())
+                .subtract(supply.getHeights());
+        LongRanges numbers = gaps.isEmpty()
+                ? LongRanges.EMPTY
+                : new TreeListing(target.getIndex().getFiles().getDisk(), FileKind.BLOCKS)
+                        .findNumbers(target.getFileNumbers(gaps));
+        unexaminedHeights = unexaminedHeights
+                .subtract(searchedHeights)
+                .unite(target.getFileHeights(
+                        numbers.subtract(target.getIndex().getCoverage().fileNumbers())));
+        discoveredNumbers = numbers.subtract(target.getFileNumbers(deferredHeights));
     }
 
     private boolean examineDiscoveredFile() throws IOException {
@@ -222,6 +244,7 @@ final class BlockFiller {
         }
         try {
             target.refreshIndex(number);
+            unexaminedHeights = unexaminedHeights.subtract(getFileHeights(number));
         } finally {
             discoveredNumbers = discoveredNumbers.subtract(LongRanges.of(number));
             discoveryMillis = context.nowMillis + DISCOVERY_INTERVAL_MILLIS;

@@ -153,10 +153,10 @@ public final class History {
         BlockTiers archiveTiers = getArchiveTiers();
         boolean isContentKnown = archive == null || !archiveTiers.listTiers().isEmpty();
         if (isContentKnown && (archive != null || !context.unobtainableHeights.isEmpty())) {
+            LongRanges unobtainableHeights = getUnobtainableHeights();
             Coverage stored = data.getTiers().appendTiers(archiveTiers).getCoverage();
             long storedHeight = stored.heights().getFirst();
-            if (storedHeight > 0
-                    && getUnobtainableHeights().containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
+            if (storedHeight > 0 && unobtainableHeights.containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
                 return new RetainedRange(retained.firstSegment(), storedHeight, stored.firstPosition());
             }
         }
@@ -220,11 +220,12 @@ public final class History {
         data.getBlockFiles().close();
     }
 
-    /** The heights that neither a peer nor the object store supplies. */
+    /** The heights that no peer supplies, and that no object and no file without an index may hold. */
     private LongRanges getUnobtainableHeights() {
-        return archive == null
-                ? context.unobtainableHeights
-                : context.unobtainableHeights.subtract(archive.getObjectHeights());
+        return context.unobtainableHeights
+                .subtract(filler.getUnexaminedHeights()
+                        .intersect(LongRanges.from(data.getRetained().firstHeight())))
+                .subtract(archive == null ? LongRanges.EMPTY : archive.getPossibleHeights());
     }
 
     private long findFirstRequiredHeight(RetainedRange retained) {

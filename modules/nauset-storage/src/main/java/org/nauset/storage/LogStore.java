@@ -130,11 +130,17 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
      * @throws StorageException if the directory cannot be used, after reporting that to the fatal-error handler
      */
     public static LogStore open(Disk disk, StoreSettings settings, StoreExecutors executors) {
+        return open(disk, settings, executors, () -> {});
+    }
+
+    /** @param onRecovered runs before the first background task */
+    static LogStore open(Disk disk, StoreSettings settings, StoreExecutors executors, Runnable onRecovered) {
         StoreTasks tasks = new StoreTasks(disk, executors);
         Closer closer = Closer.create();
         try {
             LogStore store =
                     tasks.runQuery(() -> new LogStore(disk, settings, tasks, closer.register(disk.acquireLock())));
+            onRecovered.run();
             long nextSegment = Locations.getSegment(store.log.getEndLocation()) + 1;
             tasks.submitBackground(() -> store.log.prepareSegment(nextSegment));
             return store;

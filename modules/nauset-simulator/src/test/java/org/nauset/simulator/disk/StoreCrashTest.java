@@ -29,7 +29,9 @@ import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestLedger;
 import org.nauset.storage.TestStore;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.DiskFile;
+import org.nauset.storage.disk.ForwardingDisk;
 
 /** The store's durability contract on a disk that reorders and drops unsynced writes. */
 class StoreCrashTest {
@@ -195,6 +197,43 @@ class StoreCrashTest {
             store.runMaintenance(1000);
             executors.runAllTasks();
             assertThat(disk.listAllFiles()).contains("reserve");
+        }
+    }
+
+    /** Every byte that the store frees is taken at once, as by a logger. */
+    @Test
+    void startsRepeatedlyWhileAnotherProgramTakesAllFreeSpace() {
+        StoreSettings settings = SETTINGS.withMinFreeDiskBytes(100_000);
+        StartReserve.openStore(disk, settings, new ManualExecutors().createStoreExecutors())
+                .close();
+        TestStore fixture = new TestStore(disk, settings);
+        fixture.runRounds(1, 200);
+        fixture.close();
+        Disk contendedDisk = new ForwardingDisk(disk) {
+            @Override
+            public DiskFile openForReading(String name) throws IOException {
+                StoreCrashTest.this.disk.setCapacityBytes(StoreCrashTest.this.disk.getUsedBytes());
+                return super.openForReading(name);
+            }
+        };
+
+        for (int startIndex = 0; startIndex < 5; startIndex++) {
+            disk.setCapacityBytes(disk.getUsedBytes());
+            ManualExecutors executors = new ManualExecutors();
+            StoreSettings startSettings = startIndex < 4 ? settings : settings.withRetention(1, null);
+            try (LogStore store =
+                    StartReserve.openStore(contendedDisk, startSettings, executors.createStoreExecutors())) {
+                fixture.ledger.assertStored(store.getArchive(), 1);
+                store.setFloor(101, 200);
+                for (long nowMillis = 0; nowMillis < 1000; nowMillis += 100) {
+                    store.runMaintenance(nowMillis);
+                    executors.runAllTasks();
+                }
+                assertThat(store.getSafetyRecords()).containsEntry("signing", TestLedger.encodeLong(200));
+                assertThat(store.getHistoryStatus().data().damagedBlockCount()).isZero();
+                assertThat(store.getArchive().getFirstRetainedHeight() > 1).isEqualTo(startIndex == 4);
+            }
+            disk.crash(new Random(startIndex));
         }
     }
 

@@ -69,6 +69,21 @@ class InitArchiveTest {
     }
 
     @Test
+    void refusesANewArchiveOnAnotherVolumeThanTheRecordedOne() throws Exception {
+        Path configFile = writeCluster();
+        runCommand(configFile, "init-archive").assertSuccess();
+        Path recordFile = configFile.resolveSibling("data/archive-mount-point");
+        String archivePath = Files.readAllLines(recordFile).getFirst();
+        Files.writeString(recordFile, archivePath + "\n" + archivePath + "\n");
+        runCommand(configFile, "init-archive").assertSuccess();
+
+        Files.move(configFile.resolveSibling("archive"), directory.resolve("volume"));
+
+        CommandResult.runCommand(directory, "", "validator", "init-archive", "--new-volume", "--config", configFile)
+                .assertFailure("which is not mounted");
+    }
+
+    @Test
     void refusesAnExistingArchiveThatALinkPutsIntoTheDataDirectory() throws Exception {
         Path configFile = writeCluster();
         runCommand(configFile, "init-archive").assertSuccess();

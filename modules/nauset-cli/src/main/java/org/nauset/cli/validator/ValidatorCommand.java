@@ -106,6 +106,7 @@ public final class ValidatorCommand {
         }
         try {
             storage.checkArchiveLocation();
+            storage.checkArchiveVolume();
         } catch (IOException exception) {
             throw new CommandException(configFile + ": " + exception.getMessage(), exception);
         }

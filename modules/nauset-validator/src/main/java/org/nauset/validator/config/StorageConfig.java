@@ -1,6 +1,7 @@
 package org.nauset.validator.config;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.ByteReader;
@@ -9,6 +10,7 @@ import org.nauset.protocol.file.Setting;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.s3.S3Config;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.file.FileKind;
 
 /**
  * Where a validator stores its history, and how much of it.
@@ -111,6 +113,14 @@ public record StorageConfig(
     public void checkArchiveLocation() throws IOException {
         if (archiveDirectory != null) {
             new ArchiveDisk(archiveDirectory, dataDirectory).checkLocation();
+        }
+    }
+
+    /** Throws if the archive's directory has no marker, and its volume is evidently not the one that is mounted there. */
+    public void checkArchiveVolume() throws IOException {
+        if (archiveDirectory != null
+                && !Files.exists(archiveDirectory.resolve(FileKind.ARCHIVE_MARKER.formatName(0)))) {
+            new ArchiveMountPoint(archiveDirectory, dataDirectory).checkNewArchive();
         }
     }
 

@@ -1,0 +1,69 @@
+package org.nauset.validator.config;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveMountPointTest {
+    private static final String ROOT_ENTRY = "/dev/sda / ext4 rw 0 0\n";
+    private static final String VOLUME_ENTRY = "UUID=1\t/missing/bank\\040archive/  xfs  nofail 0 2\n";
+
+    @TempDir
+    Path directory;
+
+    private ArchiveMountPoint mountPoint;
+
+    @BeforeEach
+    void createMountPoint() throws IOException {
+        mountPoint = new ArchiveMountPoint(
+                Path.of("/missing/bank archive/nauset"),
+                directory,
+                directory.resolve("fstab"),
+                directory.resolve("mounts"));
+        writeTable("mounts", ROOT_ENTRY);
+    }
+
+    @Test
+    void refusesAConfiguredVolumeThatIsNotMounted() throws IOException {
+        writeTable("fstab", ROOT_ENTRY + "#" + VOLUME_ENTRY + "/dev/sdc /missing/bank ext4 rw 0 0\n");
+        assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+
+        writeTable("fstab", ROOT_ENTRY + VOLUME_ENTRY);
+        assertThatThrownBy(mountPoint::checkNewArchive)
+                .hasMessageContainingAll("mountPoint=/missing/bank archive ", "not mounted");
+
+        writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY);
+        assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+    }
+
+    @Test
+    void refusesAVolumeThatHidesTheArchive() throws IOException {
+        mountPoint.writeRecord();
+        assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+
+        writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY);
+        assertThatThrownBy(mountPoint::checkNewArchive).hasMessageContaining("now hides it");
+    }
+
+    @Test
+    void refusesTheMountPointOfAReplacedVolume() throws IOException {
+        writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY);
+        mountPoint.writeRecord();
+
+        writeTable("mounts", ROOT_ENTRY);
+        assertThatThrownBy(mountPoint::checkNewArchive).hasMessageContaining("not mounted");
+
+        Files.delete(directory.resolve("archive-mount-point"));
+        assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+    }
+
+    private void writeTable(String name, String content) throws IOException {
+        Files.writeString(directory.resolve(name), content);
+    }
+}

@@ -108,6 +108,7 @@ final class LinkPool {
     private int[] validatorOrder = {};
 
     private final Map<Integer, Penalty> penalties = new HashMap<>();
+    private final DialBackoffs backoffs = new DialBackoffs();
 
     private int maxHandshakeCount = 1;
     private int orderIndex;
@@ -250,7 +251,7 @@ final class LinkPool {
     void recordInclusion(Link link) {
         hasHadInclusion = true;
         connectFailureCount = 0;
-
+        backoffs.recordInclusion(link.validatorIndex);
         if (link.validatorIndex == homeIndex) {
             homeFailureCount = 0;
         }
@@ -287,12 +288,10 @@ final class LinkPool {
         }
         // An error such as NOT_ENROLLED is conclusive only from many validators, so the next one is asked soon.
         int attemptIndex = code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED ? connectFailureCount++ : 0;
-        nextConnectMillis = nowMillis
-                + Backoff.drawDelay(
-                        MIN_RECONNECT_MILLIS,
-                        attemptIndex,
-                        MAX_RECONNECT_MILLIS / (attemptIndex < FAST_RECONNECT_COUNT ? maxHandshakeCount : 1),
-                        ports.getRandom());
+        long maxDelayMillis = MAX_RECONNECT_MILLIS / (attemptIndex < FAST_RECONNECT_COUNT ? maxHandshakeCount : 1);
+        nextConnectMillis =
+                nowMillis + Backoff.drawDelay(MIN_RECONNECT_MILLIS, attemptIndex, maxDelayMillis, ports.getRandom());
+        backoffs.recordFailure(link.validatorIndex, MIN_RECONNECT_MILLIS, maxDelayMillis, ports.getRandom(), nowMillis);
         postponeMaintenance(nowMillis);
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);
@@ -403,7 +402,7 @@ final class LinkPool {
         }
         if (missingCount > 0 && links.size() < targetCount) {
             for (; missingCount > 0 && links.size() < targetCount; missingCount--) {
-                openNextLink(nowMillis);
+                openNextLink(/* isStandby= */ false, nowMillis);
             }
             postponeMaintenance(nowMillis);
         } else if (demand == Demand.REPLACEMENT
@@ -413,7 +412,7 @@ final class LinkPool {
             nextReplacementMillis = nowMillis
                     + Backoff.drawDelay(
                             MIN_REPLACEMENT_MILLIS, doublingCount, MAX_SLOW_REPLACEMENT_MILLIS, ports.getRandom());
-            if (!openNextLink(nowMillis)) {
+            if (!openNextLink(/* isStandby= */ false, nowMillis)) {
                 reconnectSilentLink(HANDSHAKE_HEDGE_MILLIS << Math.min(doublingCount, 4), nowMillis);
             } else if (links.size() > targetCount) {
                 links.stream()
@@ -480,7 +479,7 @@ final class LinkPool {
             return;
         }
         if (links.size() < targetCount) {
-            openNextLink(nowMillis);
+            openNextLink(/* isStandby= */ true, nowMillis);
             return;
         }
         for (Link link : Lists.reverse(links)) {
@@ -523,12 +522,14 @@ final class LinkPool {
                 });
     }
 
-    /** Returns false if every validator but home has a link. */
-    private boolean openNextLink(long nowMillis) {
+    /** Returns false if every validator but home has a link or a backoff. */
+    private boolean openNextLink(boolean isStandby, long nowMillis) {
         for (int count = 0; count < validatorOrder.length; count++) {
             int validatorIndex = validatorOrder[orderIndex];
             orderIndex = (orderIndex + 1) % validatorOrder.length;
-            if (validatorIndex != homeIndex && findLink(validatorIndex) == null) {
+            if (validatorIndex != homeIndex
+                    && findLink(validatorIndex) == null
+                    && backoffs.mayDial(validatorIndex, isStandby, nowMillis)) {
                 openLink(validatorIndex, nowMillis);
                 return true;
             }

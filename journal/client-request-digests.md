@@ -7,7 +7,7 @@ envelope in flight, and for `submit` a [durable assignment](bugs/k5-one-position
 **Decision.** In protocol version 4, `submit(payload)` signs 16 random bytes, which the leaf repeats. Any other digest, or none, is `CONFLICT`. It costs 18 bytes
 per envelope item and per entry. Both earlier mechanisms remain only for a cluster in version 3.
 
-**Options.**
+**Options.** Later decisions give a digest to [a saved instruction](bugs/equal-payloads-under-one-number.md), and to [one that is signed again](bugs/shared-key-stale-epoch.md).
 
 - One digest per `Gateway` object would do, because it assigns each number once. A digest per instruction also separates two copies of a process's memory,
   as far as their random sources differ, for one `SecureRandom` call.

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A future for the application. Waiting for it in a callback fails instead of deadlocking. */
-public final class GuardedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+public class GuardedFuture<T extends @Nullable Object> extends CompletableFuture<T> {
     public GuardedFuture() {}
 
     /** Completing or cancelling the result does not affect source. */

@@ -99,7 +99,7 @@ final class Admission implements WaitingInstructions {
         Offer offer;
         do {
             offer = queue.pollOffer();
-            if (offer != null && !offer.result().isDone()) {
+            if (offer != null && offer.result().tryClaim()) {
                 cost += offer.getCost();
                 admitOffer(offer, requests);
             }
@@ -119,9 +119,9 @@ final class Admission implements WaitingInstructions {
             instruction = table.addNext(offer.payload(), offer.attributes());
             table.cancelSkippedSequences().forEach(skipped -> requests.add(new Request(skipped, true)));
             offer.sequenceRecorder().accept(instruction.sequence);
-            isAccepted = offer.result().complete(instruction.toSubmission());
+            isAccepted = offer.result().completeAdmission(instruction.toSubmission());
         } catch (Throwable exception) { // A recorder in another language may throw a checked exception.
-            offer.result().completeExceptionally(exception);
+            offer.result().failAdmission(exception);
         }
         if (instruction != null) {
             requests.add(new Request(instruction, !isAccepted));

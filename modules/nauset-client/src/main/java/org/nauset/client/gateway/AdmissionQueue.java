@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.api.CreditCost;
@@ -24,7 +23,7 @@ final class AdmissionQueue {
             Attributes attributes,
             LongConsumer sequenceRecorder,
             long arrivalMillis,
-            CompletableFuture<Submission> result) {
+            AdmissionFuture result) {
         int getCost() {
             return CreditCost.computeCost(payload);
         }

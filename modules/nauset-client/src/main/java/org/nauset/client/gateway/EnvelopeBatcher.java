@@ -81,6 +81,7 @@ final class EnvelopeBatcher {
         }
         batch.add(instruction);
         instruction.isPayloadSigned = true;
+        instruction.isSignedInV1 |= format == WireFormat.V1;
         batchBytes += sizeBytes;
     }
 
@@ -102,7 +103,8 @@ final class EnvelopeBatcher {
                 new EnvelopeHeader(format, EntryKind.CANCELLATION, false, gatewayId, sessionId),
                 instruction.sequence,
                 List.of(instruction.cancellationTag),
-                List.of(Attributes.NONE.withRequestDigest(instruction.attributes.getRequestDigest())));
+                List.of(Attributes.NONE.withRequestDigest(
+                        instruction.getAttributes(format).getRequestDigest())));
     }
 
     PendingEnvelope addOpenSession(SessionId currentId, long nonce) {
@@ -135,7 +137,7 @@ final class EnvelopeBatcher {
         List<Attributes> attributes = new ArrayList<>(batch.size());
         for (PendingInstruction instruction : batch) {
             payloads.add(Objects.requireNonNull(instruction.payload));
-            attributes.add(instruction.attributes);
+            attributes.add(instruction.getAttributes(format));
         }
         PendingEnvelope envelope = createEnvelope(
                 new EnvelopeHeader(format, EntryKind.INSTRUCTION, settings.isOrdered(), gatewayId, sessionId),

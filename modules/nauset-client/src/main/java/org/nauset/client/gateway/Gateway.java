@@ -29,21 +29,21 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.Envelope;
-import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.genesis.ProtocolParameters;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /**
  * Submits instructions under one gateway key, and follows each to a verified receipt through crashes, censorship and
- * overload of validators. Thread-safe; no method blocks, except as {@link #sealInstruction} says. Use each key in one Gateway at a time.
+ * overload of validators. Thread-safe. Use each key in one Gateway at a time.
+ *
+ * <p>No method blocks, except as {@link #sealInstruction} says, and before it refuses an instruction that a later epoch may permit.
+ * A quorum then confirms the epoch first, and the error is UNAVAILABLE without one, or in a callback.
  *
  * <p>A submit method that throws has signed nothing, so that instruction will never become final. Payloads are copied.
  */
 public final class Gateway implements AutoCloseable {
-    /** Has the size of the request digest that an assigned number gets when it is signed. */
-    private static final Bytes DIGEST_PLACEHOLDER = Bytes.wrap(new byte[Attributes.PLAIN_REQUEST_DIGEST_BYTES]);
-
+    private final InstructionChecker checker;
     private final InstructionTable table;
     private final GatewayDriver driver;
     private final GatewayPorts ports;
@@ -53,7 +53,12 @@ public final class Gateway implements AutoCloseable {
     private final @Nullable InstructionSealer sealer;
 
     private Gateway(
-            GatewayPorts ports, InstructionTable table, GatewayDriver driver, @Nullable InstructionSealer sealer) {
+            GatewayPorts ports,
+            InstructionChecker checker,
+            InstructionTable table,
+            GatewayDriver driver,
+            @Nullable InstructionSealer sealer) {
+        this.checker = checker;
         this.sealer = sealer;
         this.table = table;
         this.driver = driver;
@@ -91,16 +96,17 @@ public final class Gateway implements AutoCloseable {
             GatewayStart start,
             Consumer<Receipt> receiptListener,
             @Nullable InstructionSealer sealer) {
-        ProtocolParameters parameters = ports.getCommittee().parameters();
-        InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
-        GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
-        Gateway gateway = new Gateway(ports, table, driver, sealer);
+        InstructionChecker checker = new InstructionChecker(ports, sealer);
         Map<Long, PreparedInstruction> resent = new HashMap<>(start.resentInstructions());
         start.resentPayloads()
                 .forEach((sequence, payload) -> resent.put(
                         sequence,
-                        gateway.preparePublic(payload, start.resentDeadlines().get(sequence))));
-        resent.values().forEach(instruction -> gateway.checkInstruction(instruction, Bytes.EMPTY));
+                        preparePublic(checker, payload, start.resentDeadlines().get(sequence))));
+        resent.values().forEach(checker::checkResumed);
+        ProtocolParameters parameters = ports.getCommittee().parameters();
+        InstructionTable table = new InstructionTable(settings, parameters.sequenceWindow(), start.nextSequence());
+        GatewayDriver driver = new GatewayDriver(ports, settings, table, start, receiptListener);
+        Gateway gateway = new Gateway(ports, checker, table, driver, sealer);
         Set<Long> openSequences = new TreeSet<>(resent.keySet());
         openSequences.addAll(start.cancelledSequences());
         // The table is complete before the receipt stream starts, or a receipt could miss its instruction.
@@ -146,7 +152,7 @@ public final class Gateway implements AutoCloseable {
 
     /** Combines {@link #submit(Bytes, Instant)} and {@link #submit(Bytes, LongConsumer)}. */
     public Submission submit(Bytes payload, @Nullable Instant deadline, LongConsumer sequenceRecorder) {
-        return submit(preparePublic(payload, deadline), sequenceRecorder);
+        return submit(preparePublic(checker, payload, deadline), sequenceRecorder);
     }
 
     /** Like {@link #submit(Bytes)}, for the result of {@link #sealInstruction}, whose exceptions it also has. */
@@ -163,17 +169,26 @@ public final class Gateway implements AutoCloseable {
      *     UNAVAILABLE if the cluster does not answer in several seconds
      */
     public PreparedInstruction sealInstruction(Instruction instruction) {
+        checker.checkPlaintext(instruction.payload());
         PreparedInstruction prepared = getSealer().waitForPreparation(instruction);
-        checkPayloadSize(
-                instruction.payload(),
-                getSealer().computeOverheadBytes(instruction),
-                prepared.attributes().withRequestDigest(DIGEST_PLACEHOLDER));
+        checker.checkNew(prepared, getSealer().computeOverheadBytes(instruction));
         return prepared;
+    }
+
+    /**
+     * Returns what an application saves for one payment: the result of {@link #sealInstruction} with a random request digest. Only
+     * an entry with that digest is FINAL for it, also under a supplied or resumed number. So call it once per payment, and pass
+     * the saved result to every repetition.
+     */
+    public PreparedInstruction prepareInstruction(Instruction instruction) {
+        PreparedInstruction sealed = sealInstruction(instruction);
+        return new PreparedInstruction(
+                sealed.gatewayId(), sealed.attributes().withRequestDigest(ports.drawRequestDigest()), sealed.payload());
     }
 
     /** Like {@link #submit(Bytes, LongConsumer)}. The application saves prepared together with the number. */
     public Submission submit(PreparedInstruction prepared, LongConsumer sequenceRecorder) {
-        checkInstruction(prepared, DIGEST_PLACEHOLDER);
+        checker.checkNew(prepared, 0);
         PendingInstruction instruction = table.addNext(prepared.payload(), prepared.attributes());
         table.cancelSkippedSequences().forEach(skipped -> driver.addRequest(skipped, true));
         boolean isRecorded = false;
@@ -195,7 +210,7 @@ public final class Gateway implements AutoCloseable {
      *     It fails with the errors of {@link #submit(Bytes)}; with OVERLOADED after about 1 s of an overload, or 30 s of an outage.
      */
     public CompletableFuture<Submission> submitAsync(Bytes payload) {
-        return submitAsync(() -> preparePublic(payload, null), sequence -> {});
+        return submitAsync(() -> preparePublic(checker, payload, null), sequence -> {});
     }
 
     /** Like {@link #submitAsync(Bytes)}, for the result of {@link #sealInstruction}, for which the call may wait. */
@@ -206,7 +221,7 @@ public final class Gateway implements AutoCloseable {
     /**
      * Like {@link #submitAsync(Bytes)}, with the arguments of {@link #submit(PreparedInstruction, LongConsumer)}.
      *
-     * @param sequenceRecorder runs on an event loop, and must not block
+     * @param sequenceRecorder runs on an event loop, and must not block. From its start on, the caller can no longer complete the result.
      */
     public CompletableFuture<Submission> submitAsync(PreparedInstruction prepared, LongConsumer sequenceRecorder) {
         return submitAsync(() -> prepared, sequenceRecorder);
@@ -214,10 +229,10 @@ public final class Gateway implements AutoCloseable {
 
     private CompletableFuture<Submission> submitAsync(
             Supplier<PreparedInstruction> preparation, LongConsumer sequenceRecorder) {
-        CompletableFuture<Submission> result = new GuardedFuture<>();
+        AdmissionFuture result = new AdmissionFuture();
         try {
             PreparedInstruction prepared = preparation.get();
-            checkInstruction(prepared, DIGEST_PLACEHOLDER);
+            checker.checkNew(prepared, 0);
             driver.addOffer(new AdmissionQueue.Offer(
                     prepared.payload(), prepared.attributes(), sequenceRecorder, ports.getMillis(), result));
         } catch (ClientException exception) {
@@ -228,7 +243,8 @@ public final class Gateway implements AutoCloseable {
 
     /**
      * Submits payload under the application's sequence number. Repeating the call is safe: if the number is already
-     * final, the outcome holds the original receipt. The application must submit or cancel every lower number.
+     * final, the outcome holds the original receipt. The application must submit or cancel every lower number. The number
+     * and the payload identify the payment, whichever process submits them; {@link #prepareInstruction} separates equal ones.
      *
      * @throws ClientException like {@link #submit(Bytes)}, or BEYOND_WINDOW
      */
@@ -238,13 +254,13 @@ public final class Gateway implements AutoCloseable {
 
     /** Combines {@link #submit(long, Bytes)} and {@link #submit(Bytes, Instant)}. */
     public Submission submit(long sequence, Bytes payload, @Nullable Instant deadline) {
-        return submit(sequence, preparePublic(payload, deadline));
+        return submit(sequence, preparePublic(checker, payload, deadline));
     }
 
-    /** Like {@link #submit(long, Bytes)}. A repetition must pass the saved instruction, because one that is sealed again conflicts. */
+    /** Like {@link #submit(long, Bytes)}. A repetition must pass the saved instruction, because one that is prepared again conflicts. */
     public Submission submit(long sequence, PreparedInstruction prepared) {
         GatewayStart.checkBelow("sequence", sequence, ByteReader.MAX_COUNTER);
-        checkInstruction(prepared, Bytes.EMPTY);
+        checker.checkSupplied(prepared);
         PendingInstruction instruction = table.addSupplied(sequence, prepared.payload(), prepared.attributes());
         driver.addRequest(instruction, false);
         return instruction.toSubmission();
@@ -325,33 +341,14 @@ public final class Gateway implements AutoCloseable {
                 : new PendingInstruction(sequence, resent.payload(), resent.attributes(), true, false);
     }
 
-    private PreparedInstruction preparePublic(Bytes payload, @Nullable Instant deadline) {
+    private static PreparedInstruction preparePublic(
+            InstructionChecker checker, Bytes payload, @Nullable Instant deadline) {
+        checker.checkPlaintext(payload);
         return PreparedInstruction.createUnsealed(
-                driver.gatewayId, Instruction.createPublic(payload).withDeadline(deadline));
+                checker.gatewayId, Instruction.createPublic(payload).withDeadline(deadline));
     }
 
     private InstructionSealer getSealer() {
         return Objects.requireNonNull(sealer, "a simulated gateway takes only prepared instructions");
-    }
-
-    private void checkInstruction(PreparedInstruction instruction, Bytes requestDigest) {
-        if (!instruction.gatewayId().equals(driver.gatewayId)) {
-            throw new IllegalArgumentException("the instruction was prepared for gatewayId=" + instruction.gatewayId()
-                    + "; expected " + driver.gatewayId);
-        }
-        checkPayloadSize(instruction.payload(), 0, instruction.attributes().withRequestDigest(requestDigest));
-    }
-
-    private void checkPayloadSize(Bytes payload, int sealingBytes, Attributes attributes) {
-        Committee committee = ports.getCommittee();
-        int maxPayloadBytes =
-                Envelope.computeMaxPayloadBytes(committee.parameters(), committee.getWireFormat(), attributes)
-                        - sealingBytes;
-        if (payload.getLength() > maxPayloadBytes) {
-            throw new ClientException(
-                    ErrorCode.MALFORMED,
-                    "payloadBytes=" + payload.getLength() + "; expected at most " + maxPayloadBytes
-                            + (sealingBytes == 0 ? "" : ", because sealing adds " + sealingBytes));
-        }
     }
 }

@@ -332,14 +332,17 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             if (instruction.outcome.isDone() || revocation != null) {
                 continue;
             }
+            if (isFormatOutdated()) {
+                // The next step schedules the flush that adopts the format.
+                heldRequests.add(request);
+                continue;
+            }
             if (!instruction.isSupplied && needsHistoryCheck()) {
                 router.startHistoryCheck();
                 heldRequests.add(request);
                 continue;
             }
-            if (batcher.getFormat() != WireFormat.V1 && instruction.needsRequestDigest()) {
-                instruction.attributes = instruction.attributes.withRequestDigest(ports.drawRequestDigest());
-            }
+            addRequestDigest(instruction);
             if (instruction.needsLookup || (hasSkippedReceipt && instruction.sequence < hintedOpenSequence)) {
                 lookups.addSequence(instruction.sequence);
             }
@@ -388,7 +391,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             }
             return lookupMillis;
         }
-        if (ports.getCommittee().getWireFormat() != batcher.getFormat()) {
+        if (isFormatOutdated()) {
             scheduleFlush();
         }
         if (historyEndHeight < 0 && router.getHistoryEndHeight() >= 0) {
@@ -428,6 +431,17 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
                 router.isOverloaded(nowMillis), router.computeTimelyMillis(nowMillis), nowMillis);
     }
 
+    /** Another thread can verify an activation at any time. */
+    private boolean isFormatOutdated() {
+        return ports.getCommittee().getWireFormat() != batcher.getFormat();
+    }
+
+    private void addRequestDigest(PendingInstruction instruction) {
+        if (batcher.getFormat() != WireFormat.V1 && instruction.needsRequestDigest()) {
+            instruction.attributes = instruction.attributes.withRequestDigest(ports.drawRequestDigest());
+        }
+    }
+
     private boolean needsHistoryCheck() {
         return batcher.getFormat() == WireFormat.V1 && historyEndHeight < 0;
     }
@@ -455,6 +469,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             if (earlier != null) {
                 releaseEnvelope(earlier, null);
                 instruction.envelope = null;
+                addRequestDigest(instruction);
                 addToBatch(new Request(instruction, earlier.envelope.getKind() == EntryKind.CANCELLATION));
             }
         }

@@ -20,10 +20,10 @@ import org.nauset.protocol.encoding.Bytes;
  *
  * @param nextOrdinal the ordinal after the last receipt that the application has durably acknowledged
  * @param nextSequence above every sequence number ever assigned
- * @param resentPayloads the open instructions to submit again, by sequence number
+ * @param resentPayloads the open public instructions to submit again, by sequence number
  * @param cancelledSequences the open instructions to cancel; their outcome tells whether they were final already
  * @param resentDeadlines the original deadline of each resent instruction that has one
- * @param resentInstructions like resentPayloads, for the saved results of {@link Gateway#sealInstruction}
+ * @param resentInstructions like resentPayloads, for the saved results of {@link Gateway#prepareInstruction}
  */
 public record GatewayStart(
         long nextOrdinal,

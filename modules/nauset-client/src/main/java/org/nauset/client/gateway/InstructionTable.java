@@ -64,10 +64,12 @@ final class InstructionTable {
             return addInstruction(
                     new PendingInstruction(sequence, payload, attributes, true, usedSequences.contains(sequence)));
         }
-        if (!payload.equals(existing.payload)
-                || !attributes.equals(existing.attributes.withRequestDigest(Bytes.EMPTY))) {
-            throw new IllegalArgumentException(
-                    "sequence=" + sequence + " is in flight with another payload or deadline, or other recipients");
+        Attributes expected = attributes.getRequestDigest().isEmpty()
+                ? existing.attributes.withRequestDigest(Bytes.EMPTY)
+                : existing.attributes;
+        if (!payload.equals(existing.payload) || !attributes.equals(expected)) {
+            throw new IllegalArgumentException("sequence=" + sequence
+                    + " is in flight with another payload or deadline, or other recipients or another request digest");
         }
         return existing;
     }

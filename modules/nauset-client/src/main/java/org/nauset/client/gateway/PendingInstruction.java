@@ -6,6 +6,7 @@ import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 
@@ -15,7 +16,7 @@ final class PendingInstruction {
     /** Null if the sequence number is only being cancelled. */
     final @Nullable Bytes payload;
 
-    /** Only the request digest can be added later, before the first signature. */
+    /** Only the request digest can be added later, before the first signature in a format that has one. */
     volatile Attributes attributes;
     /** True if the application chose the number, or an earlier process did; an old receipt is then its own. */
     final boolean isSupplied;
@@ -27,6 +28,8 @@ final class PendingInstruction {
     EnvelopeBatcher.@Nullable PendingEnvelope envelope;
 
     boolean isPayloadSigned;
+    /** True if an envelope of {@link WireFormat#V1}, which has no request digest, may carry the payload. */
+    boolean isSignedInV1;
     /** The payload of its cancellation. The application's thread sets it before it requests one. */
     volatile Bytes cancellationTag = Bytes.EMPTY;
 
@@ -43,9 +46,14 @@ final class PendingInstruction {
         return payload == null ? 0 : payload.getLength();
     }
 
-    /** An instruction that was signed without one gets none later, because the earlier envelope may be final. */
+    /** A supplied number has a request digest only if the application has saved one, because an earlier envelope may be final. */
     boolean needsRequestDigest() {
-        return !isSupplied && !isPayloadSigned && attributes.getRequestDigest().isEmpty();
+        return !isSupplied && attributes.getRequestDigest().isEmpty();
+    }
+
+    /** What an envelope of format carries. */
+    Attributes getAttributes(WireFormat format) {
+        return format == WireFormat.V1 ? attributes.withRequestDigest(Bytes.EMPTY) : attributes;
     }
 
     Submission toSubmission() {
@@ -77,9 +85,12 @@ final class PendingInstruction {
     private boolean isOwnReceipt(Receipt receipt, Bytes ownPayload, long historyEndHeight) {
         EntryLeaf leaf = receipt.leaf();
         BlockHeader header = receipt.checkpoint().header();
-        boolean hasRequestDigest = !attributes.getRequestDigest().isEmpty();
-        if (!isSupplied
-                && !attributes.getRequestDigest().equals(leaf.attributes().getRequestDigest())) {
+        boolean isV1 = leaf.format() == WireFormat.V1;
+        Bytes requestDigest = attributes.getRequestDigest();
+        if (!isV1
+                && !(requestDigest.isEmpty()
+                        ? isSupplied
+                        : requestDigest.equals(leaf.attributes().getRequestDigest()))) {
             return false;
         }
         if (leaf.isExpiry()) {
@@ -88,7 +99,7 @@ final class PendingInstruction {
         if (leaf.kind() == EntryKind.UNDELIVERABLE) {
             return !attributes.getRecipients().isEmpty();
         }
-        return (hasRequestDigest || isSupplied || (isPayloadSigned && header.height() > historyEndHeight))
+        return (!isV1 || isSupplied || (isSignedInV1 && header.height() > historyEndHeight))
                 && EntryLeaf.computePayloadDigest(ownPayload).equals(leaf.payloadDigest())
                 && attributes.getRecipients().equals(leaf.attributes().getRecipients())
                 && attributes.getDirectoryVersion() == leaf.attributes().getDirectoryVersion();

@@ -84,6 +84,21 @@ public final class InstructionSealer {
                         + (refusal == null ? "" : " (as far as known, " + refusal + ")"));
     }
 
+    /**
+     * Waits until a quorum has confirmed the context's committee.
+     *
+     * @param acceptsLease if true, a confirmation of the last seconds suffices
+     * @throws ClientException UNAVAILABLE if the cluster does not answer, or if one of the library's own threads would have to wait
+     */
+    public void waitForConfirmedEpoch(boolean acceptsLease) {
+        CompletableFuture<KeyDirectory> confirmation =
+                acceptsLease ? fetchDirectory() : directoryClient.fetchConfirmedDirectory(credentials);
+        if (!confirmation.isDone() && !CallbackGuard.mayBlock()) {
+            throw new ClientException(ErrorCode.UNAVAILABLE, "a callback cannot wait for the cluster; submit again");
+        }
+        ClientException.joinCall(confirmation);
+    }
+
     /** See {@link KeyDirectoryClient#fetchCurrentDirectory}. */
     public CompletableFuture<KeyDirectory> fetchDirectory() {
         return directoryClient.fetchCurrentDirectory(credentials);

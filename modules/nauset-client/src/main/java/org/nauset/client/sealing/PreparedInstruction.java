@@ -13,13 +13,16 @@ import org.nauset.protocol.envelope.EntryKind;
  * application that resends a sequence number saves this and not the plaintext.
  *
  * @param gatewayId the only gateway that may submit it, because the parties find it invalid under any other
- * @param attributes the deadline, recipients and directory version, where it has them
+ * @param attributes the request digest, deadline, recipients and directory version, where it has them
  * @param payload ciphertext if the instruction is sealed. A gateway does not copy it.
  */
 public record PreparedInstruction(Digest gatewayId, Attributes attributes, Bytes payload) {
     public PreparedInstruction {
         MalformedException.checkRange(
-                "requestDigestBytes", attributes.getRequestDigest().getLength(), 0, 0);
+                "requestDigestBytes",
+                attributes.getRequestDigest().getLength(),
+                0,
+                Attributes.PLAIN_REQUEST_DIGEST_BYTES);
     }
 
     /** Copies the payload, and does not check that the recipients are members. */
@@ -42,6 +45,17 @@ public record PreparedInstruction(Digest gatewayId, Attributes attributes, Bytes
                         reader.readDigest(),
                         Attributes.readForEnvelope(reader, EntryKind.INSTRUCTION),
                         reader.readBytes()));
+    }
+
+    /** Whether bytes start like a result of {@link #encode} for that gateway, and decode. */
+    public static boolean isEncoding(Digest gatewayId, Bytes bytes) {
+        try {
+            return bytes.getLength() > Digest.SIZE_BYTES
+                    && bytes.slice(0, Digest.SIZE_BYTES).equals(gatewayId.toBytes())
+                    && decode(bytes).gatewayId().equals(gatewayId);
+        } catch (MalformedException exception) {
+            return false;
+        }
     }
 
     /** Later releases decode the result too. */

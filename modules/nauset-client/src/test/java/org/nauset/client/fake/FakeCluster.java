@@ -169,14 +169,19 @@ public final class FakeCluster implements AutoCloseable {
     }
 
     public Credentials getGatewayCredentials(int gatewayIndex) {
-        return Credentials.create(
-                CallerRole.GATEWAY,
-                gatewayIndex % validators.size(),
-                dealt.clientSeeds().get(gatewayIndex).toByteArray());
+        return Credentials.create(CallerRole.GATEWAY, gatewayIndex % validators.size(), getGatewaySeed(gatewayIndex));
+    }
+
+    public byte[] getGatewaySeed(int gatewayIndex) {
+        return dealt.clientSeeds().get(gatewayIndex).toByteArray();
+    }
+
+    public byte[] getReaderSeed() {
+        return dealt.getReaderSeed().toByteArray();
     }
 
     public Credentials getReaderCredentials() {
-        return Credentials.create(CallerRole.READER, 0, dealt.getReaderSeed().toByteArray());
+        return Credentials.create(CallerRole.READER, 0, getReaderSeed());
     }
 
     public Credentials getMemberCredentials(int memberIndex) {

@@ -95,7 +95,7 @@ public final class FakeLedger {
     }
 
     /** The following blocks have this format, and skip envelopes of any other. */
-    synchronized void setFormat(WireFormat format) {
+    public synchronized void setFormat(WireFormat format) {
         this.format = format;
     }
 

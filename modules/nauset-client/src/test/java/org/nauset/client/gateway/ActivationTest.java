@@ -1,6 +1,7 @@
 package org.nauset.client.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.client.fake.FakeCluster.assertAllFinal;
 import static org.nauset.client.fake.FakeCluster.createPayload;
 import static org.nauset.client.fake.FakeCluster.submitPayloads;
@@ -10,6 +11,8 @@ import static org.nauset.client.fake.FakeCluster.waitUntil;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
@@ -20,6 +23,8 @@ import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.member.MemberClient;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
@@ -45,7 +50,7 @@ final class ActivationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void signsOpenEnvelopesAgainWithoutARequestDigest(boolean isOrdered) {
+    void signsOpenEnvelopesAgainWithARequestDigest(boolean isOrdered) {
         GatewaySettings settings =
                 GatewaySettings.DEFAULTS.withOrdered(isOrdered).withMaxEnvelopeInstructions(4);
         Gateway gateway = cluster.openGateway(0, settings, GatewayStart.FIRST_USE, receipt -> {});
@@ -64,8 +69,9 @@ final class ActivationTest {
         assertThat(waitForOutcome(cancelled).status()).isEqualTo(Outcome.Status.CANCELLED);
         assertThat(cluster.getLedger().getEntries())
                 .hasSize(12)
-                .extracting(Entry::attributes)
-                .containsOnly(Attributes.NONE);
+                .extracting(entry -> entry.attributes().getRequestDigest())
+                .doesNotHaveDuplicates()
+                .doesNotContain(Bytes.EMPTY);
         Outcome later = waitForOutcome(gateway.submit(createPayload(12)));
         assertThat(later.status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(later.receipt().leaf().attributes().getRequestDigest().getLength())
@@ -103,14 +109,16 @@ final class ActivationTest {
         assertThat(cluster.getLedger().getEntries()).extracting(Entry::format).containsExactly(WireFormat.V1);
     }
 
-    @Test
-    void rejectsAnEqualPayloadWithARequestDigestForAnInstructionWithoutOne() {
+    /** The other process is of release 0.4.0 if it signs again without a request digest. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 16})
+    void rejectsAnEqualPayloadOfTheNewFormatForAnInstructionOfTheEarlierOne(int requestDigestBytes) {
         cluster.setMaxBlockEnvelopes(0);
         Submission submission = cluster.openGateway(0).submit(createPayload(0));
         waitForEnvelope(envelope -> true);
 
         cluster.activateSessionVersion();
-        cluster.orderInstruction(0, Attributes.NONE.withRequestDigest(Bytes.wrap(new byte[16])));
+        cluster.orderInstruction(0, Attributes.NONE.withRequestDigest(Bytes.wrap(new byte[requestDigestBytes])));
 
         assertThat(waitForOutcome(submission).status()).isEqualTo(Outcome.Status.CONFLICT);
     }
@@ -123,6 +131,47 @@ final class ActivationTest {
         assertAllFinal(submitPayloads(cluster.openGateway(0), 0, 3));
 
         assertThat(sentEnvelopes).extracting(Envelope::getFormat).containsOnly(WireFormat.V4);
+    }
+
+    /** No validator supplies the epoch proof before its freshness proof. */
+    @Test
+    void signsNothingInTheEarlierFormatAfterAFreshBlockOfTheNewOne() {
+        cluster.getLedger().setFormat(WireFormat.V4);
+        Submission submission = cluster.openGateway(0).submit(createPayload(0));
+        waitUntil(() -> !sentEnvelopes.isEmpty()
+                || cluster.getValidators().stream().allMatch(validator -> validator.lastProof != null));
+
+        cluster.activateSessionVersion();
+
+        assertAllFinal(List.of(submission));
+        assertThat(sentEnvelopes).extracting(Envelope::getFormat).containsOnly(WireFormat.V4);
+    }
+
+    @Test
+    void preparedInstructionIsSignedInTheEarlierFormatWithoutItsRequestDigest() {
+        Gateway gateway = cluster.openGateway(0);
+        PreparedInstruction prepared = gateway.prepareInstruction(Instruction.createPublic(createPayload(0)));
+        assertAllFinal(List.of(gateway.submit(prepared, sequence -> {})));
+        gateway.close();
+        cluster.activateSessionVersion();
+
+        assertAllFinal(resumeInstruction(prepared).getResumedSubmissions());
+    }
+
+    @Test
+    void resumesAnInstructionWithRecipientsWithoutAnEpochFile() {
+        cluster.activateSessionVersion();
+
+        assertAllFinal(resumeInstruction(createAddressed()).getResumedSubmissions());
+    }
+
+    @Test
+    void refusesRecipientsWithoutClosingOnceTheEarlierVersionIsConfirmed() {
+        Gateway gateway = cluster.openGateway(0);
+
+        assertThatThrownBy(() -> gateway.submit(0, createAddressed()))
+                .hasMessageStartingWith("MALFORMED: recipients need protocolVersion=4");
+        assertAllFinal(submitPayloads(gateway, 0, 1));
     }
 
     @Test
@@ -155,6 +204,17 @@ final class ActivationTest {
                 base.snapshotInterval(),
                 base.maxGatewaysPerMember(),
                 base.maxReadersPerMember());
+    }
+
+    private PreparedInstruction createAddressed() {
+        return PreparedInstruction.createUnsealed(
+                cluster.getGatewayCredentials(0).getClientId(),
+                Instruction.createUnsealed(createPayload(0), Set.of(2)));
+    }
+
+    private Gateway resumeInstruction(PreparedInstruction prepared) {
+        GatewayStart start = new GatewayStart(0, 1, Map.of(), Set.of()).withResentInstructions(Map.of(0L, prepared));
+        return cluster.openGateway(0, GatewaySettings.DEFAULTS, start, receipt -> {});
     }
 
     private void waitForEnvelope(Predicate<Envelope> filter) {

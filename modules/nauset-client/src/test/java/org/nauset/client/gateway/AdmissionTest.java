@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,20 @@ class AdmissionTest {
 
         assertFailure(result, ErrorCode.MALFORMED);
         assertThat(ports.listSignedEnvelopes()).extracting(Envelope::getKind).containsExactly(EntryKind.CANCELLATION);
+    }
+
+    @Test
+    void aTimeoutDuringTheRecorderDoesNotReportARecordedInstructionAsUnsigned() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        PreparedInstruction prepared = PreparedInstruction.createUnsealed(
+                ports.getIdentity().computeId(), Instruction.createPublic(createPayload(0)));
+
+        results.add(gateway.submitAsync(
+                prepared, sequence -> results.get(0).completeExceptionally(new TimeoutException())));
+        runFor(1000);
+
+        assertThat(results.get(0)).isCompleted();
+        assertThat(ports.listSignedEnvelopes()).extracting(Envelope::getKind).containsExactly(EntryKind.INSTRUCTION);
     }
 
     @Test

@@ -13,13 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
+import org.nauset.client.sealing.Instruction;
+import org.nauset.client.sealing.PreparedInstruction;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
@@ -60,6 +64,30 @@ final class SharedKeyTest {
         assertThat(gateway.getResumedSubmissions())
                 .extracting(submission -> waitForOutcome(submission).status())
                 .containsExactly(Outcome.Status.FINAL, Outcome.Status.CONFLICT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalPreparedInstructionOfAnotherProcessIsAConflict(boolean isResumed) {
+        Gateway first = openGateway(GatewayStart.FIRST_USE);
+        Instruction instruction = Instruction.createPublic(createPayload(0));
+        PreparedInstruction paid = first.prepareInstruction(instruction);
+        PreparedInstruction equal = first.prepareInstruction(instruction);
+        assertAllFinal(List.of(first.submit(0, paid)));
+        first.close();
+
+        assertThat(Stream.of(equal, paid).map(prepared -> repeatInstruction(prepared, isResumed)))
+                .containsExactly(Outcome.Status.CONFLICT, Outcome.Status.FINAL);
+    }
+
+    /** A known issue without a fix: these calls are also those of one payment's repetition after a crash, which must be FINAL. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void equalPayloadOfAnotherProcessUnderASuppliedNumberIsAConflict() {
+        Outcome first = waitForOutcome(openGateway(GatewayStart.FIRST_USE).submit(0, createPayload(0)));
+        Outcome second = waitForOutcome(openGateway(GatewayStart.FIRST_USE).submit(0, createPayload(0)));
+
+        assertThat(List.of(first.status(), second.status())).contains(Outcome.Status.CONFLICT);
     }
 
     @Test
@@ -142,6 +170,15 @@ final class SharedKeyTest {
 
     private Gateway openGateway(GatewayStart start) {
         return cluster.openGateway(0, GatewaySettings.DEFAULTS, start, receipt -> leaves.add(receipt.leaf()));
+    }
+
+    private Outcome.Status repeatInstruction(PreparedInstruction prepared, boolean isResumed) {
+        PreparedInstruction saved = PreparedInstruction.decode(prepared.encode());
+        GatewayStart start = new GatewayStart(0, 1, Map.of(), Set.of());
+        try (Gateway gateway = openGateway(isResumed ? start.withResentInstructions(Map.of(0L, saved)) : start)) {
+            return waitForOutcome(isResumed ? gateway.getResumedSubmissions().get(0) : gateway.submit(0, saved))
+                    .status();
+        }
     }
 
     private static void assertFreed(Submission submission) {

@@ -31,15 +31,16 @@ final class EnvelopeSigner {
 
     /** Completes on the event loop, after the results of all earlier calls, or fails with the key's exception. */
     CompletableFuture<List<Envelope>> signEnvelopes(List<Envelope> envelopes) {
+        // A failure does not spread to later calls, because the key may return.
+        CompletableFuture<List<Envelope>> previousResult = lastResult.exceptionally(failure -> List.of());
         if (key.isRemote()) {
-            // A failure does not spread to later calls, because the key may return.
-            return signParts(lastResult.exceptionally(failure -> List.of()), envelopes, 1, context.getSignerExecutor());
+            return signParts(previousResult, envelopes, 1, context.getSignerExecutor());
         }
-        if (envelopes.size() < TASK_ENVELOPE_COUNT && lastResult.isDone()) {
-            lastResult = lastResult.thenApply(previous -> addSignatures(envelopes));
+        if (envelopes.size() < TASK_ENVELOPE_COUNT && previousResult.isDone()) {
+            lastResult = previousResult.thenApply(previous -> addSignatures(envelopes));
             return lastResult;
         }
-        return signParts(lastResult, envelopes, TASK_ENVELOPE_COUNT, context.getWorkerExecutor());
+        return signParts(previousResult, envelopes, TASK_ENVELOPE_COUNT, context.getWorkerExecutor());
     }
 
     private CompletableFuture<List<Envelope>> signParts(

@@ -50,6 +50,31 @@ class EnvelopeSignerTest {
     }
 
     @Test
+    void signsAgainAfterALocalKeyHasFailedOnce() {
+        SigningKey delegate = credentials.getKey();
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        SigningKey key = new SigningKey() {
+            @Override
+            public byte[] getPublicKey() {
+                return delegate.getPublicKey();
+            }
+
+            @Override
+            public byte[] sign(byte[] message) {
+                if (!hasFailed.getAndSet(true)) {
+                    throw new KeyUnavailableException("test", null);
+                }
+                return delegate.sign(message);
+            }
+        };
+        EnvelopeSigner signer = new EnvelopeSigner(
+                cluster.getContext(), key, cluster.getContext().selectEventLoop());
+
+        assertThat(signer.signEnvelopes(createEnvelopes(0, 1))).isCompletedExceptionally();
+        assertThat(signer.signEnvelopes(createEnvelopes(0, 1))).isCompleted();
+    }
+
+    @Test
     void keepsTheOrderOfLargeAndSmallBatches() {
         EventLoop eventLoop = cluster.getContext().selectEventLoop();
         EnvelopeSigner signer = new EnvelopeSigner(cluster.getContext(), credentials.getKey(), eventLoop);

@@ -7,6 +7,8 @@ read different payments from one entry. The standard load is 40,000 instructions
 
 ## Options
 
+[A later decision](bugs/disclosure-opens-other-payments.md) gives each payment its own key block by default.
+
 | Option | Numbers | Result |
 |---|---|---|
 | HPKE of the payload per party | About 170 µs per party and payment, from the key block's time below; the payload once per party | Rejected: no party can check another's copy |

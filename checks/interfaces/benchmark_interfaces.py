@@ -98,6 +98,8 @@ class Benchmark:
             run_nauset(
                 "member", "publish-key", "--config", member_directory / "member.toml", "--keyring", member_directory / "keyring"
             )
+        config_file = self.directory / "gateways/1.toml"
+        config_file.write_text("shares_key_blocks = true\n" + config_file.read_text())
         self.measure_submission("submit_sealed", "--to index:0", self.count, self.get_sealable_bytes())
         arguments = f"inbox tail --config reader.toml --keyring members/0/keyring --from 0 --count {self.count}"
         self.measure_command("inbox_tail", arguments, self.count)

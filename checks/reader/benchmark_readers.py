@@ -126,6 +126,10 @@ def main() -> None:
     arguments = parser.parse_args()
     with ReaderDeployment(arguments.base_port) as deployment:
         deployment.start_cluster()
+        for index in range(GATEWAY_COUNT):
+            # With a key block per payment, one inbox at this rate needs about 20 cores.
+            config_file = deployment.cluster_directory / f"gateways/{index}.toml"
+            config_file.write_text("shares_key_blocks = true\n" + config_file.read_text())
         deployment.submit_payments([100] * (arguments.payments // 100), GATEWAY_COUNT)
         for interface in [arguments.interface] if arguments.interface else ["http", "kafka"]:
             kafka = KafkaProcesses(deployment) if interface == "kafka" else None

@@ -57,7 +57,7 @@ for (let block = await inboxReader.readBlock(); block!.entries.length > 0; block
 }
 inboxReader.close();
 
-const gateway = await Gateway.open(genesis, gatewayCredentials);
+const gateway = await Gateway.open(genesis, gatewayCredentials, { sharesKeyBlocks: true });
 const plain = await submitPayloads(gateway, "submit plain", {});
 const sealed = await submitPayloads(gateway, "submit sealed", { recipients: [0, 1] });
 console.log(JSON.stringify(gateway.getStatistics()));

@@ -32,6 +32,12 @@ export interface GatewayOptions extends ClusterOptions {
   records?: Uint8Array[];
   /** 65,536 by default. */
   maxInFlightInstructions?: number;
+  /**
+   * Reuses a key block per recipient set, which makes sealing and opening about 20 times cheaper. It is off by default, because
+   * one disclosure then opens up to an hour of payments. It suits a sender of thousands per second whose parties disclose none.
+   * See journal/bugs/disclosure-opens-other-payments.md.
+   */
+  sharesKeyBlocks?: boolean;
 }
 
 export interface GatewayStatistics {
@@ -73,6 +79,7 @@ export class Gateway {
     private readonly cursor: DiscoveredCursor | undefined,
     resumed: NumberedInstruction[],
     private readonly maxInFlightCount: number,
+    sharesKeyBlocks: boolean,
   ) {
     const { signal } = this.scope;
     this.sequences = cursor && new SequenceAllocator(cursor);
@@ -87,7 +94,7 @@ export class Gateway {
       describeAccepted: () => this.describeAccepted(),
     };
     this.router = new Router(cluster, this.outbox, fromOrdinal, client, signal);
-    this.preparer = new InstructionPreparer(cluster, this.router.pool, signal);
+    this.preparer = new InstructionPreparer(cluster, this.router.pool, sharesKeyBlocks, signal);
     const outcomes = new Map<NumberedInstruction, Promise<Outcome>>();
     for (const instruction of resumed.toSorted((left, right) => Number(left.sequence - right.sequence))) {
       this.sequences?.markTaken(instruction.sequence);
@@ -133,7 +140,13 @@ export class Gateway {
       const message = `protocolVersion=${protocolVersion}; a Gateway needs ${V4_PROTOCOL_VERSION}, so use a ValidatorConnection until then`;
       throw new ClientError("UNAVAILABLE", message);
     }
-    return new Gateway(cluster, cursor ?? undefined, resumed, maxInFlightInstructions);
+    return new Gateway(
+      cluster,
+      cursor ?? undefined,
+      resumed,
+      maxInFlightInstructions,
+      options.sharesKeyBlocks === true,
+    );
   }
 
   /**

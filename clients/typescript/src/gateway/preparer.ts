@@ -8,6 +8,7 @@ import { QUERY_TIMEOUT_MILLIS, queryCommitteeWithRetries } from "../cluster/quor
 import { ClientError } from "../errors.js";
 import { drawPublicRandomBytes } from "../random.js";
 import { PayloadSealer } from "../sealing/sealer.js";
+import { waitForTurn } from "../turns.js";
 import { type Attributes, encodeAttributes } from "../wire/attributes.js";
 import { createEncodedInstruction, isWithinLimits } from "../wire/envelope.js";
 import type { PreparedInstruction } from "./instruction.js";
@@ -30,14 +31,26 @@ export class InstructionPreparer {
   constructor(
     private readonly cluster: Cluster,
     pool: LinkPool,
+    sharesKeyBlocks: boolean,
     private readonly signal: AbortSignal,
   ) {
     const { genesis, credentials, clock } = cluster;
     this.directoryCache = new DirectoryCache(cluster, pool, signal);
-    this.sealer = new PayloadSealer(genesis.clusterId, credentials.clientId, credentials.memberIndex, clock);
+    this.sealer = new PayloadSealer(
+      genesis.clusterId,
+      credentials.clientId,
+      credentials.memberIndex,
+      clock,
+      sharesKeyBlocks,
+    );
   }
 
   async prepareInstruction(request: Request): Promise<PreparedInstruction> {
+    if (request.isSealed && !this.sealer.sharesKeyBlocks) {
+      // The keys are checked afterwards, because a burst can wait for seconds.
+      await waitForTurn();
+      this.signal.throwIfAborted();
+    }
     // A thief may hold the keys of an old directory, and in an old epoch a name may denote another member.
     const hasName = request.recipients?.some((recipient) => typeof recipient === "string");
     if ((request.isSealed || hasName) && this.directoryCache.isExpired()) {
@@ -65,7 +78,7 @@ export class InstructionPreparer {
       if (!directoryCache.isCurrent()) {
         await this.fetchCurrentDirectory();
       }
-      const sealed = await this.sealer.sealPayload(directoryCache.directory, recipients!, payload);
+      const sealed = this.sealer.sealPayload(directoryCache.directory, recipients!, payload);
       payload = sealed.payload;
       attributes.directoryVersion = sealed.directoryVersion;
     }

@@ -63,7 +63,7 @@ export class InboxReader extends Reader<InboxEntry> {
     return reader;
   }
 
-  /** By the index of the sender's member, how many key blocks had to be checked. Each costs milliseconds. */
+  /** By the index of the sender's member, how many key blocks had to be checked. Each costs 1 to 3 ms. */
   getMissCountsByMember(): Map<number, number> {
     return new Map(this.opener.missCountsByMember);
   }

@@ -30,7 +30,7 @@ export function computeContext(
 }
 
 /** A function of its arguments alone, so that every party can compute every slot again. */
-export async function computeKeyBlock(context: Buffer, seed: Buffer, partyKeys: Buffer[]): Promise<Buffer> {
+export function computeKeyBlock(context: Buffer, seed: Buffer, partyKeys: Buffer[]): Buffer {
   const slots = partyKeys.map((publicKey, slotIndex) =>
     encryptMessage(
       publicKey,
@@ -39,7 +39,7 @@ export async function computeKeyBlock(context: Buffer, seed: Buffer, partyKeys: 
       seed,
     ),
   );
-  return Buffer.concat(await Promise.all(slots));
+  return Buffer.concat(slots);
 }
 
 export function deriveContentKey(context: Buffer, seed: Buffer): KeyObject {

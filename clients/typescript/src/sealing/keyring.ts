@@ -2,7 +2,7 @@
 import { existsSync, opendirSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { parseKeyFile } from "../wire/credentials.js";
-import { type HpkeKeyPair, deriveKeyPair, encodePublicKey } from "./hpke.js";
+import { type HpkeKeyPair, deriveKeyPair } from "./hpke.js";
 
 /** A lookup derives the file name, so it finds a file that was installed later. */
 export class Keyring {
@@ -18,12 +18,12 @@ export class Keyring {
   }
 
   /** @internal */
-  async findKeyPair(publicKey: Buffer): Promise<HpkeKeyPair | undefined> {
+  findKeyPair(publicKey: Buffer): HpkeKeyPair | undefined {
     const name = `${publicKey.toString("hex")}.key`;
     const keyMaterial = this.#keyPairsByName.has(name) ? undefined : this.readSecret(name);
     if (keyMaterial !== undefined) {
-      const keyPair = await deriveKeyPair(keyMaterial);
-      if (publicKey.equals(await encodePublicKey(keyPair))) {
+      const keyPair = deriveKeyPair(keyMaterial);
+      if (publicKey.equals(keyPair.publicKey)) {
         this.#keyPairsByName.set(name, keyPair);
       } else {
         // With a wrong key, a valid payload would appear to be invalid.

@@ -1,6 +1,7 @@
 /** Opens sealed entries. All parties that have their key get the same result, whatever the sender does. */
 import { type KeyObject, timingSafeEqual } from "node:crypto";
 import { LruCache } from "../lru-cache.js";
+import { waitForTurn } from "../turns.js";
 import type { KeyDirectory } from "../wire/directory.js";
 import { computeHash } from "../wire/encoding.js";
 import type { Entry } from "../wire/entry.js";
@@ -16,7 +17,7 @@ import {
 import { decryptMessage } from "./hpke.js";
 import type { Keyring } from "./keyring.js";
 
-/** A member that receives from 9,000 gateways needs 9,000 per hour and recipient set. */
+/** A member that receives from 9,000 gateways with shared key blocks needs 9,000 per hour and recipient set. */
 const MAX_CACHED_VERDICTS = 65_536;
 
 export type OpenedPayload =
@@ -28,7 +29,7 @@ export type OpenedPayload =
 type Verdict = KeyObject | "invalid" | "key_unavailable";
 
 export class PayloadOpener {
-  /** By the index of the sender's member, the key blocks that were not cached. A hostile sender forces one per entry. */
+  /** By the index of the sender's member, the key blocks that were not cached. */
   readonly missCountsByMember = new Map<number, number>();
   readonly #verdicts: LruCache<Promise<Verdict>>;
 
@@ -84,18 +85,19 @@ export class PayloadOpener {
     if (!partyKeys.every((publicKey) => publicKey !== undefined)) {
       return "invalid"; // The ledger makes such an instruction undeliverable.
     }
-    const checkSeed = async (seed: Buffer | undefined) =>
-      seed !== undefined && timingSafeEqual(keyBlock, await computeKeyBlock(context, seed, partyKeys))
+    await waitForTurn();
+    const checkSeed = (seed: Buffer | undefined) =>
+      seed !== undefined && timingSafeEqual(keyBlock, computeKeyBlock(context, seed, partyKeys))
         ? deriveContentKey(context, seed)
         : undefined;
     for (const [slotIndex, publicKey] of partyKeys.entries()) {
-      const keyPair = await this.keyring?.findKeyPair(publicKey);
+      const keyPair = this.keyring?.findKeyPair(publicKey);
       if (keyPair !== undefined) {
         const slot = keyBlock.subarray(slotIndex * SLOT_BYTES, (slotIndex + 1) * SLOT_BYTES);
-        return (await checkSeed(await decryptMessage(keyPair, context, slot))) ?? "invalid";
+        return checkSeed(decryptMessage(keyPair, context, slot)) ?? "invalid";
       }
     }
     // A wrong imported seed proves nothing about the key block.
-    return (await checkSeed(this.keyring?.findSeed(keyBlockId))) ?? "key_unavailable";
+    return checkSeed(this.keyring?.findSeed(keyBlockId)) ?? "key_unavailable";
   }
 }

@@ -1,4 +1,4 @@
-/** Seals one gateway's payloads. Seeds stay in memory, and are discarded once their key block exists. */
+/** Seals one gateway's payloads, each under a new key block unless they are shared. A seed is discarded once its key block exists. */
 import { type KeyObject, randomBytes } from "node:crypto";
 import type { Clock } from "../clock.js";
 import { ClientError } from "../errors.js";
@@ -15,7 +15,7 @@ import {
   listParties,
 } from "./format.js";
 
-/** Bounds what one disclosed seed opens. */
+/** Bounds what the disclosed seed of a shared key block opens. */
 const MAX_KEY_AGE_MILLIS = 3_600_000;
 /** Keeps the probability that two pseudorandom nonces of one key are equal below 2^-48. */
 const MAX_KEY_USES = 2 ** 24;
@@ -25,7 +25,7 @@ const MAX_CACHED_KEYS = 4096;
 interface CachedKey {
   expiryMillis: number;
   useCount: number;
-  keys: Promise<{ keyBlock: Buffer; contentKey: KeyObject; nonceSecret: Buffer }>;
+  keys: { keyBlock: Buffer; contentKey: KeyObject; nonceSecret: Buffer };
 }
 
 export class PayloadSealer {
@@ -36,14 +36,15 @@ export class PayloadSealer {
     private readonly gatewayId: Buffer,
     private readonly senderIndex: number,
     private readonly clock: Clock,
+    readonly sharesKeyBlocks = false,
   ) {}
 
   /** Names the lowest directory version that has each party's newest key, so that unrelated rotations change nothing. */
-  async sealPayload(
+  sealPayload(
     directory: KeyDirectory,
     recipients: number[],
     plaintext: Buffer,
-  ): Promise<{ payload: Buffer; directoryVersion: number }> {
+  ): { payload: Buffer; directoryVersion: number } {
     const partyKeys = listParties(this.senderIndex, recipients).map((memberIndex) => {
       const key = directory.findKey(memberIndex);
       if (key === undefined) {
@@ -63,22 +64,23 @@ export class PayloadSealer {
         context,
         partyKeys.map((key) => key.publicKey),
       );
-      keys.catch(() => this.#cache.deleteValue(cacheKey));
       cached = { expiryMillis: nowMillis + MAX_KEY_AGE_MILLIS, useCount: 0, keys };
-      this.#cache.setValue(cacheKey, cached);
+      if (this.sharesKeyBlocks) {
+        this.#cache.setValue(cacheKey, cached);
+      }
     }
     const useIndex = encodeInteger(cached.useCount++, 4);
-    const { keyBlock, contentKey, nonceSecret } = await cached.keys;
+    const { keyBlock, contentKey, nonceSecret } = cached.keys;
     // With the plaintext as an input, even a restored snapshot of the process repeats no nonce for another plaintext.
     const nonce = computeHash("nonce", nonceSecret, useIndex, plaintext).subarray(0, NONCE_BYTES);
     return { payload: encryptPayload(keyBlock, contentKey, nonce, plaintext), directoryVersion };
   }
 }
 
-async function createKeys(context: Buffer, partyKeys: Buffer[]): CachedKey["keys"] {
+function createKeys(context: Buffer, partyKeys: Buffer[]): CachedKey["keys"] {
   const seed = randomBytes(SEED_BYTES);
   return {
-    keyBlock: await computeKeyBlock(context, seed, partyKeys),
+    keyBlock: computeKeyBlock(context, seed, partyKeys),
     contentKey: deriveContentKey(context, seed),
     nonceSecret: randomBytes(SEED_BYTES),
   };

@@ -6,7 +6,7 @@ import type { TestContext } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { Credentials, Genesis } from "../../src/index.js";
-import { deriveKeyPair, encodePublicKey } from "../../src/sealing/hpke.js";
+import { deriveKeyPair } from "../../src/sealing/hpke.js";
 import {
   ZERO_DIGEST,
   computeHash,
@@ -132,13 +132,13 @@ export function createTemporaryDirectory(context: TestContext): string {
 }
 
 export async function createPublication(memberIndex: number, keyMaterial: Buffer): Promise<Buffer> {
-  const publicKey = await encodePublicKey(await deriveKeyPair(keyMaterial));
+  const publicKey = deriveKeyPair(keyMaterial).publicKey;
   return Buffer.concat([encodeInteger(memberIndex, 2), publicKey, Buffer.alloc(1)]);
 }
 
 /** Returns the file's path. */
 export async function installKey(keyringDirectory: string, keyMaterial: Buffer): Promise<string> {
-  const publicKey = await encodePublicKey(await deriveKeyPair(keyMaterial));
+  const publicKey = deriveKeyPair(keyMaterial).publicKey;
   const path = join(keyringDirectory, `${publicKey.toString("hex")}.key`);
   writeFileSync(path, formatKeyFile(keyMaterial));
   return path;

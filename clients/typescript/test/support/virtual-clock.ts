@@ -1,19 +1,7 @@
 /** A clock that jumps to the next timer whenever no other work is left. */
 import { setImmediate } from "node:timers/promises";
 import type { Clock } from "../../src/clock.js";
-
-/** Web Crypto runs on other threads. Waiting for it keeps virtual time independent of the machine's load. */
-const cryptoJobs = new Set<Promise<unknown>>();
-const subtlePrototype = Object.getPrototypeOf(crypto.subtle);
-for (const name of Object.keys(subtlePrototype)) {
-  const method = subtlePrototype[name];
-  subtlePrototype[name] = function (...parameters: unknown[]) {
-    const result = method.apply(this, parameters);
-    const job: Promise<unknown> = Promise.allSettled([result]).then(() => cryptoJobs.delete(job));
-    cryptoJobs.add(job);
-    return result;
-  };
-}
+import { waitForTurn } from "../../src/turns.js";
 
 export class VirtualClock implements Clock {
   private nowMillis = 0;
@@ -56,10 +44,9 @@ export class VirtualClock implements Clock {
     let isSettled = false;
     void Promise.allSettled([promise]).then(() => (isSettled = true));
     for (;;) {
-      do {
-        await Promise.all(cryptoJobs);
-        await setImmediate();
-      } while (cryptoJobs.size > 0);
+      await setImmediate();
+      // Sealing and opening take no virtual time.
+      await waitForTurn();
       if (isSettled) {
         return promise;
       }

@@ -1,18 +1,31 @@
-/** A file of its own, because the library is checked once per process. */
+/** Compares the client's HPKE with an independent library. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CipherSuite } from "@hpke/core";
-import { computeKeyBlock } from "../../src/sealing/format.js";
-import { deriveKeyPair, encodePublicKey } from "../../src/sealing/hpke.js";
+import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";
+import { decryptMessage, deriveKeyPair, encryptMessage } from "../../src/sealing/hpke.js";
 import { deriveSecret } from "../support/fixtures.js";
 
-test("computes no key block, and so no verdict, with a library that ignores the ephemeral key", async (context) => {
-  const { seal } = CipherSuite.prototype;
-  const sealWithRandomKey: typeof seal = function (this: CipherSuite, { recipientPublicKey, info }, ...rest) {
-    return seal.call(this, { recipientPublicKey, info }, ...rest);
-  };
-  context.mock.method(CipherSuite.prototype, "seal", sealWithRandomKey);
-  const publicKey = await encodePublicKey(await deriveKeyPair(deriveSecret("encryption", 0)));
+const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes128Gcm() });
 
-  await assert.rejects(computeKeyBlock(deriveSecret("context", 0), deriveSecret("seed", 0), [publicKey]), /ekm/);
+test("gives the library's keys and ciphertexts, with the requested ephemeral key", async () => {
+  for (let index = 0; index < 100; index++) {
+    const keyMaterial = deriveSecret("encryption", index);
+    const ekm = deriveSecret("ephemeral", index);
+    const info = deriveSecret("context", index).subarray(index % 33);
+    const plaintext = deriveSecret("seed", index);
+    const recipientPublicKey = (await suite.kem.deriveKeyPair(keyMaterial)).publicKey;
+    const { enc, ct } = await suite.seal({ recipientPublicKey, ekm, info }, plaintext);
+    const expected = Buffer.concat([Buffer.from(enc), Buffer.from(ct)]);
+
+    const keyPair = deriveKeyPair(keyMaterial);
+    assert.deepEqual(encryptMessage(keyPair.publicKey, ekm, info, plaintext), expected);
+    assert.deepEqual(decryptMessage(keyPair, info, expected), plaintext);
+  }
+});
+
+test("rejects an encapsulated key of small order", () => {
+  assert.equal(
+    decryptMessage(deriveKeyPair(deriveSecret("encryption", 0)), Buffer.alloc(0), Buffer.alloc(80)),
+    undefined,
+  );
 });

@@ -12,7 +12,7 @@ import {
   encryptPayload,
   listParties,
 } from "../../src/sealing/format.js";
-import { decryptMessage, deriveKeyPair, encodePublicKey, encryptMessage } from "../../src/sealing/hpke.js";
+import { decryptMessage, deriveKeyPair, encryptMessage } from "../../src/sealing/hpke.js";
 import { PayloadOpener } from "../../src/sealing/opener.js";
 import { PayloadSealer } from "../../src/sealing/sealer.js";
 import { KeyDirectory } from "../../src/wire/directory.js";
@@ -62,7 +62,7 @@ async function assertInvalid(openers: PayloadOpener[], changes: object): Promise
 
 test("matches the test vector of RFC 9180, appendix A.1.1", async () => {
   const recipient = await deriveKeyPair(parseHex("6db9df30aa07dd42ee5e8181afdb977e538f5e1fec8a06223f33f7013e525037"));
-  const publicKey = await encodePublicKey(recipient);
+  const { publicKey } = recipient;
   assert.equal(publicKey.toString("hex"), "3948cfe0ad1ddb695d780e59077195da6c56506b027329794ab02bca80815c4d");
   const ephemeralKeyMaterial = parseHex("7268600d403fce431561aef583ee1613527cff655c1343f29812e66706df3234");
   const info = parseHex("4f6465206f6e2061204772656369616e2055726e");
@@ -116,7 +116,7 @@ test("seals the bytes that Java seals, and opens them as Java does", async (cont
 });
 
 test("every party opens what is sealed, and no other member", async (context) => {
-  const sealer = new PayloadSealer(clusterId, clientId, 1, new VirtualClock());
+  const sealer = new PayloadSealer(clusterId, clientId, 1, new VirtualClock(), true);
   const openers = await createPartyOpeners(context);
   const outsider = await createOpener(context, 3);
   await fc.assert(
@@ -177,9 +177,24 @@ test("bounds its cache of verdicts", async (context) => {
   assert.equal(opener.missCountsByMember.get(1), 4);
 });
 
-test("keeps a key block for an hour or until a party's rotation, and repeats no nonce", async () => {
+test("a disclosed seed opens no other payload", async (context) => {
+  const sealer = new PayloadSealer(clusterId, clientId, 1, new VirtualClock());
+  const payloads = [0, 1].map(() => sealer.sealPayload(directory, [0, 2], plaintext).payload);
+  const slots = payloads[0]!.subarray(0, 3 * SLOT_BYTES);
+  const disclosedSeed = decryptMessage(deriveKeyPair(privateKeys[0]!), sealingContext, slots.subarray(0, SLOT_BYTES))!;
+  const keyringDirectory = createTemporaryDirectory(context);
+  const seedName = `${computeHash("key-block", sealingContext, slots).toString("hex")}.seed`;
+  writeFileSync(join(keyringDirectory, seedName), formatKeyFile(disclosedSeed));
+  const arbiter = new PayloadOpener(clusterId, Keyring.open(keyringDirectory));
+  const results = await Promise.all(
+    payloads.map((sealed) => arbiter.openEntry({ ...header, payload: sealed }, directory)),
+  );
+  assert.deepEqual(results, [{ status: "valid", plaintext }, { status: "key_unavailable" }]);
+});
+
+test("keeps a shared key block for an hour or until a party's rotation, and repeats no nonce", async () => {
   const clock = new VirtualClock();
-  const sealer = new PayloadSealer(clusterId, clientId, 1, clock);
+  const sealer = new PayloadSealer(clusterId, clientId, 1, clock, true);
   const payloads: Buffer[] = [];
   const sealInto = async (current: KeyDirectory) =>
     payloads.push((await sealer.sealPayload(current, [0], plaintext)).payload);

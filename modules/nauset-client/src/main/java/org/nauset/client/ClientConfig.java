@@ -30,6 +30,7 @@ import org.nauset.protocol.key.KeySource;
  * @param requestSecretFile a key file with a durable gateway's request secret; see {@link Credentials#deriveRequestSecret}
  * @param proxyAddress the HTTP CONNECT proxy of every connection to a validator; if null, the JVM's proxy settings apply
  * @param observer the only server that a reader uses, or null for the validators
+ * @param sharesKeyBlocks see {@link org.nauset.protocol.sealing.PayloadSealer}
  */
 @Setting(key = "genesis_file", defaultValue = "required", description = "The cluster's definition.")
 @Setting(key = "member_index", defaultValue = "required", description = "The member that owns the key.")
@@ -74,6 +75,11 @@ import org.nauset.protocol.key.KeySource;
         defaultValue = "65,536",
         description = "The most instructions without an outcome.")
 @Setting(
+        key = "shares_key_blocks",
+        defaultValue = "false",
+        description = "Makes sealing and opening about 300 times cheaper, but one disclosure then opens up to an hour"
+                + " of the gateway's payments to those recipients.")
+@Setting(
         key = "observer_address",
         description = "The `host:port` of an observer, which a reader then uses instead of the validators.")
 @Setting(
@@ -91,7 +97,8 @@ public record ClientConfig(
         Path epochFile,
         @Nullable Path requestSecretFile,
         @Nullable NetworkAddress proxyAddress,
-        @Nullable ObserverEndpoint observer) {
+        @Nullable ObserverEndpoint observer,
+        boolean sharesKeyBlocks) {
 
     /** The default sequence window. */
     public static final int MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
@@ -99,6 +106,36 @@ public record ClientConfig(
     public ClientConfig {
         validatorAddresses = Map.copyOf(validatorAddresses);
         preferredValidators = List.copyOf(preferredValidators);
+    }
+
+    /** With a new key block for each sealed payment. */
+    public ClientConfig(
+            Path genesisFile,
+            int memberIndex,
+            KeySource key,
+            @Nullable CallerRole role,
+            Map<Integer, NetworkAddress> validatorAddresses,
+            List<Integer> preferredValidators,
+            int maxEnvelopeInstructions,
+            int maxInFlightInstructions,
+            Path epochFile,
+            @Nullable Path requestSecretFile,
+            @Nullable NetworkAddress proxyAddress,
+            @Nullable ObserverEndpoint observer) {
+        this(
+                genesisFile,
+                memberIndex,
+                key,
+                role,
+                validatorAddresses,
+                preferredValidators,
+                maxEnvelopeInstructions,
+                maxInFlightInstructions,
+                epochFile,
+                requestSecretFile,
+                proxyAddress,
+                observer,
+                false);
     }
 
     /** @throws ConfigException if a key is missing, unknown or out of range */
@@ -144,7 +181,8 @@ public record ClientConfig(
                         : genesisFile.resolveSibling(MoreFiles.getNameWithoutExtension(genesisFile) + ".epochs.json"),
                 file.hasKey("request_secret_file") ? file.getPath("request_secret_file") : null,
                 file.hasKey("proxy_address") ? file.getAddress("proxy_address") : null,
-                ObserverEndpoint.read(file, readRole(file)));
+                ObserverEndpoint.read(file, readRole(file)),
+                file.getBoolean("shares_key_blocks", false));
     }
 
     private static @Nullable CallerRole readRole(ConfigFile file) {

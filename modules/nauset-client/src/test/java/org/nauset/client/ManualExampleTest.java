@@ -42,8 +42,6 @@ import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.EntryKind;
-import org.nauset.protocol.file.GenesisFile;
-import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.sealing.OpenedPayload;
 
 /** Runs the Java examples of docs/client-api.md. */
@@ -102,7 +100,7 @@ final class ManualExampleTest {
 
     @Test
     void submitsAPayment() throws IOException {
-        Path configFile = writeConfig("gateway", cluster.getGatewaySeed(0));
+        Path configFile = cluster.writeConfig(directory, CallerRole.GATEWAY);
 
         ClientConfig config = ClientConfig.read(configFile);
         Credentials credentials = config.readCredentials(CallerRole.GATEWAY);
@@ -171,7 +169,7 @@ final class ManualExampleTest {
     @Test
     void readsTheOrder() throws IOException {
         assertAllFinal(List.of(cluster.openGateway(0).submit(Bytes.wrap(payment))));
-        ClientConfig config = ClientConfig.read(writeConfig("reader", cluster.getReaderSeed()));
+        ClientConfig config = ClientConfig.read(cluster.writeConfig(directory, CallerRole.READER));
         ClientContext context = cluster.getContext();
         long nextPosition = 0;
         List<Bytes> payloads = new ArrayList<>();
@@ -213,21 +211,5 @@ final class ManualExampleTest {
         } else {
             result.completeExceptionally(failure);
         }
-    }
-
-    private Path writeConfig(String role, byte[] seed) throws IOException {
-        SecretKeyFile.write(directory.resolve("client.key"), seed);
-        GenesisFile.write(
-                directory.resolve("genesis.json"), cluster.getContext().getGenesis());
-        List<String> lines = new ArrayList<>(List.of(
-                "genesis_file = 'genesis.json'",
-                "member_index = 0",
-                "key_file = 'client.key'",
-                "role = '" + role + "'"));
-        for (int index = 0; index < cluster.getValidators().size(); index++) {
-            lines.add("validator_addresses.%s = '%s'"
-                    .formatted(index, cluster.getValidator(index).getAddress()));
-        }
-        return Files.write(directory.resolve("client.toml"), lines);
     }
 }

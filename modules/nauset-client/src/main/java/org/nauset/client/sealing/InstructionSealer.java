@@ -31,7 +31,8 @@ public final class InstructionSealer {
         directoryClient = context.getKeyDirectoryClient();
         gatewayId = credentials.getClientId();
         memberIndex = credentials.getCaller().memberIndex();
-        payloadSealer = new PayloadSealer(context.getSigningContext().clusterId(), gatewayId, memberIndex);
+        payloadSealer = new PayloadSealer(
+                context.getSigningContext().clusterId(), gatewayId, memberIndex, context.sharesKeyBlocks());
     }
 
     /** Returns null if {@link #prepareInstruction} has to ask the cluster. */

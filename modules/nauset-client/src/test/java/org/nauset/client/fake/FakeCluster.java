@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executors;
@@ -52,7 +54,9 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.epoch.EpochProof;
+import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.genesis.Genesis;
@@ -172,11 +176,11 @@ public final class FakeCluster implements AutoCloseable {
         return Credentials.create(CallerRole.GATEWAY, gatewayIndex % validators.size(), getGatewaySeed(gatewayIndex));
     }
 
-    public byte[] getGatewaySeed(int gatewayIndex) {
+    private byte[] getGatewaySeed(int gatewayIndex) {
         return dealt.clientSeeds().get(gatewayIndex).toByteArray();
     }
 
-    public byte[] getReaderSeed() {
+    private byte[] getReaderSeed() {
         return dealt.getReaderSeed().toByteArray();
     }
 
@@ -204,6 +208,18 @@ public final class FakeCluster implements AutoCloseable {
     /** The caller closes it. */
     public ClientContext openContext(Path epochFile) {
         return ClientContext.open(genesis, addresses, List.of(), 1, epochFile);
+    }
+
+    /** Writes the files of gateway 0 or the reader into directory, and returns its configuration file. */
+    public Path writeConfig(Path directory, CallerRole role, String... extraLines) throws IOException {
+        SecretKeyFile.write(
+                directory.resolve("client.key"), role == CallerRole.GATEWAY ? getGatewaySeed(0) : getReaderSeed());
+        GenesisFile.write(directory.resolve("genesis.json"), genesis);
+        List<String> lines = new ArrayList<>(List.of(extraLines));
+        lines.addAll(List.of("genesis_file = 'genesis.json'", "member_index = 0", "key_file = 'client.key'"));
+        lines.add("role = '" + role.name().toLowerCase(Locale.ROOT) + "'");
+        addresses.forEach((index, address) -> lines.add("validator_addresses.%s = '%s'".formatted(index, address)));
+        return Files.write(directory.resolve("client.toml"), lines);
     }
 
     /** The last approvalCount members of the genesis approve. */

@@ -377,7 +377,8 @@ class InboxReaderTest {
         return new PayloadSealer(
                 cluster.getContext().getSigningContext().clusterId(),
                 cluster.getGatewayCredentials(1).getClientId(),
-                1);
+                1,
+                /* sharesKeyBlocks= */ true);
     }
 
     private Bytes publishKey(int memberIndex, Keyring memberKeyring) {

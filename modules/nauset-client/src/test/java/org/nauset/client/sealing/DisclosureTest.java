@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.client.fake.FakeCluster.waitForOutcome;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nauset.client.ClientConfig;
+import org.nauset.client.ClientContext;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Submission;
+import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
@@ -44,12 +48,34 @@ class DisclosureTest extends SealingFixture {
     }
 
     @Test
-    void anImportOpensOnlyTheEntriesOfThatKeyBlock() {
+    void anImportOpensOnlyThatEntry() {
         Disclosure disclosure = fetchDisclosure(0, gateway.submit(SEALED));
         waitForOutcome(gateway.submit(SEALED));
         waitForOutcome(gateway.submit(Instruction.createSealed(PAYMENT, Set.of(0, 2))));
 
         disclosure.importSeed(clusterId, keyrings.openKeyring(3));
+        assertThat(keyrings.openInstructions(3))
+                .extracting(OpenedPayload::status)
+                .containsExactly(PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE, PayloadStatus.KEY_UNAVAILABLE);
+    }
+
+    /** Release 0.4.0 sealed all entries in this way. */
+    @Test
+    void entriesWithASharedKeyBlockOpenWithTheKeyOrOneImport() throws IOException {
+        ClientConfig config =
+                ClientConfig.read(cluster.writeConfig(directory, CallerRole.GATEWAY, "shares_key_blocks = true"));
+        try (ClientContext context = ClientContext.open(config)) {
+            InstructionSealer sealer = new InstructionSealer(context, cluster.getGatewayCredentials(0));
+            Disclosure disclosure = fetchDisclosure(0, gateway.submit(0, sealer.waitForPreparation(SEALED)));
+            waitForOutcome(gateway.submit(1, sealer.waitForPreparation(SEALED)));
+            waitForOutcome(
+                    gateway.submit(2, sealer.waitForPreparation(Instruction.createSealed(PAYMENT, Set.of(0, 2)))));
+            disclosure.importSeed(clusterId, keyrings.openKeyring(3));
+        }
+
+        assertThat(keyrings.openInstructions(2))
+                .extracting(OpenedPayload::plaintext)
+                .containsExactly(PAYMENT, PAYMENT, PAYMENT);
         assertThat(keyrings.openInstructions(3))
                 .extracting(OpenedPayload::status)
                 .containsExactly(PayloadStatus.VALID, PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE);

@@ -28,8 +28,7 @@ final class KeyBlockCounter {
             if (sampledCounts.put(memberIndex, count) == null) {
                 registry.addCounter(
                         "reader_checked_key_blocks",
-                        "Key blocks that were not cached, by the sender's member. A rate near that of the entries"
-                                + " shows a hostile sender.",
+                        "Key blocks that were checked, by the sender's member. Each takes 0.5 to 2 ms of CPU time.",
                         () -> sampledCounts.getOrDefault(memberIndex, 0L),
                         "sender",
                         memberIndex.toString());

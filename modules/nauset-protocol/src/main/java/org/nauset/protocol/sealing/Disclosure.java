@@ -10,7 +10,7 @@ import org.nauset.protocol.encoding.MalformedException;
 
 /**
  * Lets anyone open one sealed entry with the parties' result, because it repeats their whole check. A content key alone would
- * prove nothing: AES-GCM does not commit to its key. The seed also opens every other entry with the same key block.
+ * prove nothing: AES-GCM does not commit to its key. The seed opens another entry only if the sender has shared the key block.
  *
  * @param receipt the caller verifies its path and checkpoint
  * @param directory it includes the version that the receipt's header certifies

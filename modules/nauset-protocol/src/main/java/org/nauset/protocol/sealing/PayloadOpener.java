@@ -12,11 +12,11 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
 /**
- * Opens entries with a keyring. The verdict on a key block is cached. A hostile sender can force a miss per entry, which costs
- * a hundred times more than a hit, so callers open entries in parallel. Thread-safe.
+ * Opens entries with a keyring. Checking a key block takes public-key operations, so callers open entries in parallel. The
+ * verdict is cached, for senders that share key blocks. Thread-safe.
  */
 public final class PayloadOpener {
-    /** About 25 MB. A member that receives from 9,000 gateways needs 9,000 per hour and recipient set. */
+    /** About 25 MB. A member that receives from 9,000 gateways with shared key blocks needs 9,000 per hour and recipient set. */
     private static final int MAX_VERDICT_COUNT = 131_072;
 
     /** @param seed null unless status is VALID, which means that the key block passed the re-encryption check */

@@ -14,11 +14,11 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Attributes;
 
 /**
- * Seals one gateway's payloads. It reuses a key block per recipient set, so that most payloads cost no public-key operation
- * and no lock. Content keys stay in memory only. Thread-safe.
+ * Seals one gateway's payloads, each under a new key block, so that a disclosure opens only one. Content keys stay in memory only.
+ * Thread-safe.
  */
 public final class PayloadSealer {
-    /** Bounds what one disclosure, or one memory dump, reveals. */
+    /** Bounds what one disclosure of a shared key block, or one memory dump, reveals. */
     static final long KEY_BLOCK_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(1);
 
     /** Two of this many pseudorandom 96-bit nonces are equal with a probability below 2^-48. */
@@ -51,7 +51,16 @@ public final class PayloadSealer {
 
     /** @param memberIndex the gateway's member, which is a party to all its payloads */
     public PayloadSealer(Digest clusterId, Digest gatewayId, int memberIndex) {
-        this(clusterId, gatewayId, memberIndex, System::nanoTime, MAX_PAYLOADS_PER_KEY_BLOCK);
+        this(clusterId, gatewayId, memberIndex, false);
+    }
+
+    /**
+     * @param sharesKeyBlocks reuses a key block per recipient set, which makes sealing and opening about 300 times cheaper. It is off
+     *     by default, because one disclosure then opens all those payloads. It suits a sender of thousands of payloads per second
+     *     whose parties disclose none. See journal/bugs/disclosure-opens-other-payments.md.
+     */
+    public PayloadSealer(Digest clusterId, Digest gatewayId, int memberIndex, boolean sharesKeyBlocks) {
+        this(clusterId, gatewayId, memberIndex, System::nanoTime, sharesKeyBlocks ? MAX_PAYLOADS_PER_KEY_BLOCK : 1);
     }
 
     PayloadSealer(
@@ -71,7 +80,7 @@ public final class PayloadSealer {
 
     /**
      * Seals for each party's newest key, under the lowest version that has them all, so that other members' rotations keep
-     * the key block in use.
+     * a shared key block in use.
      *
      * @throws IllegalArgumentException if a party has no key in directory
      */
@@ -92,7 +101,9 @@ public final class PayloadSealer {
             // Concurrent callers may each create one. All are valid, and the last stays in use.
             key = createSenderKey(directory, attributes);
             payloadIndex = key.payloadCount().getAndIncrement();
-            senderKeys.put(attributes, key);
+            if (maxPayloadsPerKeyBlock > 1) {
+                senderKeys.put(attributes, key);
+            }
         }
         Bytes nonce = key.deriveNonce(payloadIndex, plaintext);
         return new SealedPayload(attributes, key.contentKey().encryptPayload(key.keyBlock(), nonce, plaintext));

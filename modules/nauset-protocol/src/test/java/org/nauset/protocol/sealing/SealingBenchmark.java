@@ -37,8 +37,8 @@ public final class SealingBenchmark {
         List<Integer> recipients =
                 IntStream.rangeClosed(1, recipientCount).boxed().toList();
         Bytes plaintext = Bytes.wrap(new byte[payloadBytes]);
-        PayloadSealer sealer = new PayloadSealer(Digest.ZERO, Digest.ZERO, 0);
-        PayloadSealer coldSealer = new PayloadSealer(Digest.ZERO, Digest.ZERO, 0, System::nanoTime, 1);
+        PayloadSealer sealer = new PayloadSealer(Digest.ZERO, Digest.ZERO, 0, true);
+        PayloadSealer coldSealer = new PayloadSealer(Digest.ZERO, Digest.ZERO, 0);
         PayloadOpener opener = new PayloadOpener(Digest.ZERO, keyring);
         PayloadOpener coldOpener = new PayloadOpener(Digest.ZERO, keyring, 0);
         SealedPayload sealed = sealer.sealPayload(directory, recipients, plaintext);

@@ -84,10 +84,31 @@ class SealingProcessTest {
         submitLine("pay 3 to " + ACCOUNT, "--to=index:0").assertSuccess();
         checkDisclosure(firstReceipt);
         checkSupportCommands(firstReceipt);
+        checkDecisionOfUncertainLines(firstReceipt);
         gateway.killProcess();
         LocalCluster.open(layout.directory()).stopValidators();
         assertThat(listFilesContaining(PUBLIC_PAYLOAD)).isNotEmpty();
         assertThat(listFilesContaining(ACCOUNT)).isEmpty();
+    }
+
+    /** The procedure in the help of submit, for the two sealed lines and for one that never arrived. */
+    private void checkDecisionOfUncertainLines(JsonNode receipt) throws Exception {
+        assertThat(runCommand("submit", "--help").output())
+                .containsIgnoringWhitespaces("end the key with `member revoke`");
+        Path memberConfig = layout.directory().resolve("members/" + receipt.get("member") + "/member.toml");
+        runCommand(
+                        "member",
+                        "revoke",
+                        "--config=" + memberConfig,
+                        receipt.get("gateway").asText())
+                .assertSuccess();
+        submitLine("pay 4 to " + ACCOUNT, "--to=index:0").assertFailure("revoked");
+
+        assertThat(runCommand("export", readerOption).assertSuccess().parseLines())
+                .filteredOn(entry -> entry.get("gateway").equals(receipt.get("gateway"))
+                        && entry.get("kind").asText().equals("instruction"))
+                .extracting(entry -> entry.get("sequence").asInt())
+                .containsExactly(0, 1);
     }
 
     private void checkHttpGateway() throws Exception {

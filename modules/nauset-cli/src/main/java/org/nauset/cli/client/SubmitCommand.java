@@ -44,8 +44,10 @@ import picocli.CommandLine.Option;
                     + " `submit` with that key waits until the first has ended or has been unreachable for 10 s. The"
                     + " client libraries take no claim, so do not share the key with an application.",
             "%nAfter a failure nothing further is submitted. For each submitted line without a receipt,"
-                    + " the error says whether it is final, never will be, or may still become final. Check the last"
-                    + " kind with `tail` before you submit it again, and after SIGKILL every line without a receipt."
+                    + " the error says whether it is final, never will be, or may still become final. After SIGKILL,"
+                    + " every line without a receipt is of the last kind, and has the next sequence number. To decide"
+                    + " such lines, end the key with `member revoke`, and then find its `gateway` and their `sequence`"
+                    + " in `export`. Submit those without an `instruction` again with a new key."
                     + " An expired or undeliverable line prints its receipt and fails the command. After SIGTERM,"
                     + " SIGINT or SIGHUP, receipts are printed for up to 5 s more."
         })

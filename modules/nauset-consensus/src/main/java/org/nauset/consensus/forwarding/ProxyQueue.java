@@ -130,7 +130,7 @@ final class ProxyQueue {
             context.ports()
                     .tasks()
                     .runTask(
-                            TaskRunner.Priority.VERIFICATION,
+                            TaskRunner.Priority.FORWARDED_VERIFICATION,
                             () -> accepted.stream()
                                     .allMatch(envelope -> registry.verifyEnvelope(envelope) == Verdict.VALID),
                             isValid -> handleVerdict(sender, accepted, isValid));

@@ -11,6 +11,8 @@ public interface TaskRunner {
         CRITICAL,
         /** Gateway signatures, in tasks of at most a few milliseconds. */
         VERIFICATION,
+        /** The same for forwarded envelopes. It shares those workers, but must not enter their measured cost per signature in units. */
+        FORWARDED_VERIFICATION,
         /** Serving and verifying synchronization data; may block on the disk. */
         BACKGROUND,
         /** Calls of a remote validator key, which may block for as long as its device is silent. */

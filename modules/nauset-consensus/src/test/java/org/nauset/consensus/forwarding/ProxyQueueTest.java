@@ -2,6 +2,7 @@ package org.nauset.consensus.forwarding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ class ProxyQueueTest implements Clock, TaskRunner, UnitAncestry {
     private static final ClusterContext CLUSTER =
             new ClusterContext(SampleValues.GENESIS, new NativeSignatureSchemes());
 
+    private final List<Priority> priorities = new ArrayList<>();
     private long nowMillis;
     /** Each envelope has a deadline in every millisecond, and block time trails the clock by this much. */
     private long blockLagMillis;
@@ -50,6 +52,14 @@ class ProxyQueueTest implements Clock, TaskRunner, UnitAncestry {
         queue.receiveEnvelopes(1, List.of(Envelope.decode(message.slice(0, encoded.getLength()))));
 
         assertThat(takeEnvelopes().getFirst().getEncoded().getArray()).isEqualTo(encoded.toByteArray());
+    }
+
+    /** Tasks of the priority VERIFICATION are timed, and the result limits own units. */
+    @Test
+    void signatureChecksDoNotCountAsWorkForUnits() {
+        queue.receiveEnvelopes(1, List.of(signEnvelope(0)));
+
+        assertThat(priorities).containsExactly(Priority.FORWARDED_VERIFICATION);
     }
 
     @Test
@@ -87,6 +97,7 @@ class ProxyQueueTest implements Clock, TaskRunner, UnitAncestry {
 
     @Override
     public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
+        priorities.add(priority);
         onResult.accept(task.get());
     }
 

@@ -83,11 +83,14 @@ public final class LimitedCpuHost implements Host {
     private final double coreCount;
     private final Pool consensusPool = new Pool("consensus", 1);
     private final Pool peerPool = new Pool("peer", 3);
+    private final Pool verificationPool = new Pool("verification", 3);
     private final Map<TaskRunner.Priority, Pool> workerPools = Map.of(
             TaskRunner.Priority.CRITICAL,
             new Pool("critical", 2),
             TaskRunner.Priority.VERIFICATION,
-            new Pool("verification", 3),
+            verificationPool,
+            TaskRunner.Priority.FORWARDED_VERIFICATION,
+            verificationPool,
             TaskRunner.Priority.BACKGROUND,
             new Pool("background", 2),
             TaskRunner.Priority.SIGNING,

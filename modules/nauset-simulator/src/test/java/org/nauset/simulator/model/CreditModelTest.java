@@ -40,6 +40,7 @@ class CreditModelTest {
         // 0.1% of what the members within their share submit.
         assertThat(summary.refusedCount()).as("%s", summary).isLessThanOrEqualTo(300);
         assertThat(summary.ignoringPercent()).as("%s", summary).isLessThanOrEqualTo(60);
+        assertThat(summary.creditWindowP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
         assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
     }
 

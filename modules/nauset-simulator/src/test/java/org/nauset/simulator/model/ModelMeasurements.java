@@ -19,6 +19,7 @@ final class ModelMeasurements {
      * @param homePercent the gateways that end the run at their own validator
      * @param minWindowRate the receipts per second in the worst 10 s after the onset, at scale 1
      * @param ignoringPercent of the receipts of members above their share, those of members without credit
+     * @param creditWindowP99Millis like windowP99Millis, of the members that observe credit
      */
     record Summary(
             long windowP99Millis,
@@ -34,7 +35,8 @@ final class ModelMeasurements {
             double handshakesPerGateway,
             long homePercent,
             long minWindowRate,
-            long ignoringPercent) {}
+            long ignoringPercent,
+            long creditWindowP99Millis) {}
 
     long openCount;
     long copyCount;
@@ -45,6 +47,7 @@ final class ModelMeasurements {
     long taskCount;
     private final ModelScenario scenario;
     private final int[][] latenciesBySecond = new int[ModelScenario.END_MILLIS / 1000][BUCKET_COUNT];
+    private final int[][] creditLatenciesBySecond = new int[ModelScenario.END_MILLIS / 1000][BUCKET_COUNT];
     private final int[][] latenciesByMember;
     private final int[] receiptsBySecond = new int[ModelScenario.END_MILLIS / 1000];
     private long finalCount;
@@ -77,6 +80,9 @@ final class ModelMeasurements {
         finalCount++;
         int bucket = (int) Math.min((nowMillis - submissionMillis) / BUCKET_MILLIS, BUCKET_COUNT - 1);
         latenciesBySecond[(int) (submissionMillis / 1000)][bucket]++;
+        if (scenario.usesCredit(memberIndex)) {
+            creditLatenciesBySecond[(int) (submissionMillis / 1000)][bucket]++;
+        }
         if (submissionMillis >= ModelScenario.ONSET_MILLIS && scenario.isWithinShare(memberIndex)) {
             latenciesByMember[memberIndex][bucket]++;
         }
@@ -111,7 +117,8 @@ final class ModelMeasurements {
                                 .orElseThrow()
                         * scenario.scale()
                         / 10,
-                100 * ignoringReceiptCount / Math.max(1, heavyReceiptCount));
+                100 * ignoringReceiptCount / Math.max(1, heavyReceiptCount),
+                computeWorstP99(creditLatenciesBySecond, onsetSecond - 10, 10));
     }
 
     private long computePercent(long count) {

@@ -40,7 +40,7 @@ final class PooledTaskRunner implements TaskRunner {
     public <T> void runTask(Priority priority, Supplier<T> task, Consumer<T> onResult) {
         Pool pool = switch (priority) {
             case CRITICAL -> criticalPool;
-            case VERIFICATION -> verificationPool;
+            case VERIFICATION, FORWARDED_VERIFICATION -> verificationPool;
             case BACKGROUND -> backgroundPool;
             case SIGNING -> signingPool;
         };

@@ -1,6 +1,7 @@
 package org.nauset.validator.submission;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.nauset.protocol.genesis.Committee;
 
 /**
@@ -33,8 +34,10 @@ final class ClusterUsage {
         updateMillis = nowMillis;
         Arrays.setAll(
                 memberRates, index -> memberRates[index] * decayFactor + bytesByMember[index] / TIME_CONSTANT_SECONDS);
-        totalRate = Arrays.stream(memberRates).sum();
         Arrays.setAll(ownUnitRates, index -> ownUnitRates[index] * decayFactor);
+        totalRate = IntStream.range(0, memberRates.length)
+                .mapToDouble(this::getRate)
+                .sum();
     }
 
     void recordOwnUnitBytes(int memberIndex, long sizeBytes) {
@@ -47,8 +50,10 @@ final class ClusterUsage {
 
     /** The member's rate divided by the mean of all members' rates; 0 in an idle cluster. */
     double computeRelativeRate(int memberIndex) {
-        return totalRate < 1 || memberIndex >= memberRates.length
-                ? 0
-                : Math.max(memberRates[memberIndex], ownUnitRates[memberIndex]) / getMeanRate();
+        return totalRate < 1 || memberIndex >= memberRates.length ? 0 : getRate(memberIndex) / getMeanRate();
+    }
+
+    private double getRate(int memberIndex) {
+        return Math.max(memberRates[memberIndex], ownUnitRates[memberIndex]);
     }
 }

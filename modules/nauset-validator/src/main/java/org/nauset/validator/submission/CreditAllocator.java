@@ -227,6 +227,23 @@ public final class CreditAllocator {
         return clock.getMonotonicMillis() < shortageEndMillis;
     }
 
+    /**
+     * Charges an envelope to its member, or returns false if the envelope must be refused. A stream's credit bounds nothing, because a gateway
+     * can open new streams or save their credit. So a member may exceed the window by one intake limit, and then has to wait until the window has
+     * room for it. By then, every lighter member has had its grants.
+     */
+    synchronized boolean tryChargeEnvelope(int memberIndex, long cost) {
+        MemberCredit member = members.get(memberIndex);
+        if (!hasShortage() || computeRoom(member) + member.reservedCost > 0) {
+            member.debtCost = 0;
+        } else if (member.debtCost < member.reservedCost + window.computeIntakeCost()) {
+            member.debtCost += cost;
+        } else {
+            return false;
+        }
+        return true;
+    }
+
     /** See {@link CreditWindow#addOutstandingCost}. */
     synchronized void addOutstandingCost(int memberIndex, long cost) {
         window.addOutstandingCost(cost, memberIndex == ownIndex);
@@ -361,6 +378,7 @@ public final class CreditAllocator {
         endGrant(account, account.reservedCost);
         expectedCost -= member.getExpectedCost();
         member.reservedCost += cost;
+        member.debtCost = 0;
         expectedCost += member.getExpectedCost();
         account.reservedCost = cost;
         account.requestedCost -= cost;

@@ -219,11 +219,15 @@ final class CreditWindow {
     /** What both limits leave, if they are multiplied by limitFactor. The merge delay is no backlog, so it raises them. */
     double computeRoom(double limitFactor) {
         double windowCost = limitFactor * computeWindowCost();
-        double intakeCost = Math.min(
-                (state == State.OVERLOAD && hasSlowRounds() ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION) * windowCost,
-                limitFactor * unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
         return Math.min(delayedCost, INTAKE_FRACTION * windowCost)
-                + Math.min(windowCost - outstandingCost, intakeCost - queuedCost);
+                + Math.min(windowCost - outstandingCost, limitFactor * computeIntakeCost() - queuedCost);
+    }
+
+    double computeIntakeCost() {
+        return Math.min(
+                (state == State.OVERLOAD && hasSlowRounds() ? SLOW_INTAKE_FRACTION : INTAKE_FRACTION)
+                        * computeWindowCost(),
+                unitCost * (state == State.USUAL ? USUAL_INTAKE_UNIT_COUNT : MAX_INTAKE_UNIT_COUNT));
     }
 
     private boolean hasSlowRounds() {

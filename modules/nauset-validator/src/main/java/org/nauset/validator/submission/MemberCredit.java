@@ -20,6 +20,8 @@ final class MemberCredit {
     long excessEndMillis = Long.MIN_VALUE;
     /** The sum of its streams' unused grants. */
     long reservedCost;
+    /** What it has sent in a shortage since the window last had room for it. No stream's end resets it. */
+    long debtCost;
 
     /** The streams that wait for a grant, each set in the order of their turns. */
     private final SequencedSet<CreditAccount> priorityAccounts = new LinkedHashSet<>();

@@ -167,6 +167,23 @@ final class CreditAllocatorTest {
     }
 
     @Test
+    void memberThatRequestsEverythingDelaysNoGrantOfAnother() {
+        for (int index = 0; index < 20; index++) {
+            Stream greedy = new Stream(1);
+            fillWindow();
+            greedy.requestCredit(-1, true);
+            emptyWindow();
+            greedy.sendPayments(
+                    (int) (greedy.getCredit() / 10 / PAYMENT_COST),
+                    CreditRequest.newBuilder().setCost(-1).build());
+
+            assertThat(new Stream(2).requestCredit(10 * PAYMENT_COST, false).getCredit())
+                    .isGreaterThanOrEqualTo(10 * PAYMENT_COST);
+            runRounds(500, USUAL_ROUND_COUNT);
+        }
+    }
+
+    @Test
     void suspendsAClientWithoutCreditOnlyDuringAShortageAndSendsItNoCredit() {
         Stream stream = new Stream(1);
         assertThat(stream.sendPayments(1000, null)).isTrue();

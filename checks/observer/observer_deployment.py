@@ -19,8 +19,7 @@ __all__ = ["NAUSET", "Server", "is_ready", "run_nauset", "send_request", "wait_u
 VALIDATOR_COUNT = 4
 PAYLOAD_BYTES = 300
 BATCHES_PER_SECOND = 50
-# As in `nauset cluster start`: on a shared machine, low-priority threads would yield to every other process.
-JAVA_OPTIONS = "-Xms256m -Xmx1g -XX:ActiveProcessorCount=2 -XX:ThreadPriorityPolicy=0 -Dnauset.idleScheduling=false"
+JAVA_OPTIONS = "-Xms256m -Xmx1g -XX:ActiveProcessorCount=2"
 
 
 def check_condition(is_met: object, description: str) -> None:

@@ -71,10 +71,7 @@ public final class ValidatorJvm {
                 Math.clamp((memoryBytes >> 20) * 6 / 10 / localValidatorCount, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
         return List.of(
                 "-XX:ActiveProcessorCount=" + Math.max(MIN_PROCESSOR_COUNT, processorCount),
-                "-Xmx" + heapMebibytes + "m",
-                // On a shared machine, low-priority threads would yield to every other process.
-                "-XX:ThreadPriorityPolicy=0",
-                "-Dnauset.idleScheduling=false");
+                "-Xmx" + heapMebibytes + "m");
     }
 
     /**

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ValidatorJvmTest {
     @TempDir
     Path directory;
+
+    /** Most process tests run on one machine, and must use the scheduling that users get. */
+    @Test
+    void machineShareOverridesOnlySizes() {
+        assertThat(ValidatorJvm.createMachineShareOptions(4))
+                .allMatch(option -> option.startsWith("-Xmx") || option.startsWith("-XX:ActiveProcessorCount="));
+    }
 
     /** MaxRAM replaces the memory size that the JVM otherwise reads from the container's control group. */
     @ParameterizedTest

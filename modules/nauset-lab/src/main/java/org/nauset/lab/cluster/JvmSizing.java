@@ -42,11 +42,7 @@ final class JvmSizing {
     static List<String> createSharedJvmOptions(int validatorCount, int jvmCount) {
         int heapMebibytes =
                 SHARED_JVM_HEAP_MEBIBYTES + VALIDATOR_HEAP_MEBIBYTES * Math.ceilDiv(validatorCount, jvmCount);
-        return List.of(
-                "-XX:ActiveProcessorCount=4",
-                "-Xmx" + heapMebibytes + "m",
-                "-XX:ThreadPriorityPolicy=0",
-                "-Dnauset.idleScheduling=false");
+        return List.of("-XX:ActiveProcessorCount=4", "-Xmx" + heapMebibytes + "m");
     }
 
     /** A collector pause, or the first use of a heap page, would delay every link (journal/link-emulation.md). */

@@ -104,10 +104,6 @@ public final class HeapPreToucher {
             if (toucher == null) {
                 return;
             }
-            // Only now, because every safepoint waits for this thread while it runs Java code. On saturated cores, an
-            // idle
-            // thread needs many seconds to load the management classes.
-            IdleScheduling.applyIfEnabled(Thread.currentThread().getName());
             while (true) {
                 boolean isWarm = ManagementFactory.getRuntimeMXBean().getUptime() > WARM_UP_MILLIS;
                 long reserveBytes = isWarm ? OLD_RESERVE_HEADROOM_COUNT * toucher.headroomBytes : 0;

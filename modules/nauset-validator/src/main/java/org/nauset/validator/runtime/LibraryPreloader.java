@@ -13,7 +13,6 @@ public final class LibraryPreloader {
     public static void startPreloading() {
         // SLF4J prints warnings if one thread logs while another initializes it.
         LoggerFactory.getILoggerFactory();
-        startThread("compiler", IdleScheduling::applyToOptimizingCompiler);
         startThread("crypto", () -> Ed25519Keys.createSigningKey(new byte[Ed25519Keys.SEED_SIZE_BYTES]));
         startThread("network", () -> {
             BlsKeys.loadLibrary();

@@ -10,17 +10,21 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the count and the lifetime of a port's unauthenticated connections. It sits in the listening channel's pipeline.
  * A new connection evicts the oldest of the address that has the most, so neither idle connections nor a flood from
- * other addresses lock anybody out. Thread-safe.
+ * one address lock anybody out. The first connections from a peer's address do not count, so a flood from many addresses evicts only itself.
+ * Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The close future reports every close.
 public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
@@ -34,6 +38,11 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private final LinkedHashMap<Channel, Future<?>> timers = new LinkedHashMap<>();
 
     private final Set<Channel> evictedChannels = new HashSet<>();
+
+    /** By peer index, the address that this validator has last dialed, and that of the last authenticated connection from the peer. */
+    private final Map<Integer, InetAddress> dialedAddresses = new HashMap<>();
+
+    private final Map<Integer, InetAddress> sourceAddresses = new HashMap<>();
 
     public ConnectionLimiter(int maxConnectionCount, Duration timeout) {
         this.maxConnectionCount = maxConnectionCount;
@@ -69,8 +78,17 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         maxConnectionCount = count;
     }
 
+    synchronized void recordDialedAddress(int peerIndex, InetAddress address) {
+        dialedAddresses.put(peerIndex, address);
+    }
+
     /** Exempts channel from the limit and the timeout. */
-    synchronized void releaseChannel(Channel channel) {
+    synchronized void recordAuthentication(int peerIndex, Channel channel) {
+        sourceAddresses.compute(peerIndex, (_, _) -> findRemoteAddress(channel));
+        releaseChannel(channel);
+    }
+
+    private synchronized void releaseChannel(Channel channel) {
         Future<?> timer = timers.remove(channel);
         if (timer != null) {
             timer.cancel(false);
@@ -84,6 +102,9 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private Channel selectEvictedChannel() {
         Multiset<@Nullable InetAddress> addresses = HashMultiset.create();
         timers.keySet().forEach(channel -> addresses.add(findRemoteAddress(channel)));
+        Stream.concat(dialedAddresses.values().stream(), sourceAddresses.values().stream())
+                .distinct()
+                .forEach(address -> addresses.remove(address, Lane.values().length));
         // Of equal elements, max returns the first.
         return Collections.max(
                 timers.keySet(), Comparator.comparingInt(channel -> addresses.count(findRemoteAddress(channel))));

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerVersion;
@@ -59,7 +60,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     /** Null if the peer dialed. */
     private final @Nullable PeerLink dialingLink;
 
-    private final Runnable onEstablished;
+    private final IntConsumer onEstablished;
     private final FrameReader reader = new FrameReader(this::getMaxFrameBytes, this::getMaxSkippedFrameBytes);
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable Channel channel;
@@ -74,7 +75,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     private boolean hasNewInput;
     private boolean isResumeScheduled;
 
-    PeerConnection(ConnectionContext context, @Nullable PeerLink dialingLink, Runnable onEstablished) {
+    PeerConnection(ConnectionContext context, @Nullable PeerLink dialingLink, IntConsumer onEstablished) {
         this.context = context;
         this.dialingLink = dialingLink;
         this.onEstablished = onEstablished;
@@ -274,7 +275,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
                 link, new FrameWriter(getChannel(), link.sendQueue, link.statistics, () -> closeReason.get() == null));
         hasNewInput = true;
         cancelHandshakeTimer();
-        onEstablished.run();
+        onEstablished.accept(link.peerIndex);
         if (dialingLink == null) {
             writeHello(link.lane);
             // The dialer sends nothing until this Hello arrives. The handshake has taken at least that round trip.

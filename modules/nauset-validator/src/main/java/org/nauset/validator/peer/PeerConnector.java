@@ -65,7 +65,7 @@ final class PeerConnector implements AutoCloseable {
         this.eventLoops = SocketTransport.createEventLoops(settings.threadCount(), threadFactories.apply("peer"));
     }
 
-    /** Admits both lanes of every peer at once. A flood that evicts their handshakes leaves this validator's own dials. */
+    /** Admits both lanes of every peer at once. */
     static int computeMaxUnauthenticatedCount(int validatorCount) {
         return 2 * validatorCount + SPARE_CONNECTION_COUNT;
     }
@@ -78,12 +78,14 @@ final class PeerConnector implements AutoCloseable {
                 eventLoops,
                 limiter,
                 channel -> configureChannel(
-                        channel, new PeerConnection(context, null, () -> limiter.releaseChannel(channel))));
+                        channel,
+                        new PeerConnection(
+                                context, null, peerIndex -> limiter.recordAuthentication(peerIndex, channel))));
     }
 
     /** Starts an attempt, which ends in the link's adoptConnection or handleConnectionClosed. */
     PeerConnection dialPeer(PeerLink link, Duration connectTimeout) {
-        PeerConnection connection = new PeerConnection(context, link, () -> {});
+        PeerConnection connection = new PeerConnection(context, link, _ -> {});
         List<NetworkAddress> addresses = link.endpoint.listAddresses();
         int cursor = link.endpoint.addressCursor.get();
         NetworkAddress address = addresses.get(Math.floorMod(cursor, addresses.size()));
@@ -92,6 +94,7 @@ final class PeerConnector implements AutoCloseable {
             try {
                 InetAddress[] hostAddresses = InetAddress.getAllByName(address.host());
                 InetAddress hostAddress = hostAddresses[Math.floorMod(cursor / addresses.size(), hostAddresses.length)];
+                limiter.recordDialedAddress(link.peerIndex, hostAddress);
                 connectChannel(
                         connection, new InetSocketAddress(hostAddress, address.port()), connectTimeout, onFailure);
             } catch (UnknownHostException exception) {

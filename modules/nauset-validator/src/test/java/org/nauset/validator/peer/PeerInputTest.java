@@ -238,6 +238,27 @@ class PeerInputTest {
     }
 
     @Test
+    void floodFromManyAddressesEvictsNoHandshakeOfAKnownPeer() throws Exception {
+        cluster.openLane(1, address, Lane.BULK);
+        SSLSocket honest = cluster.openSocket(1, address);
+        honest.startHandshake();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int count = 0; count < 100; count++) {
+                sockets.add(
+                        new Socket(address.host(), address.port(), InetAddress.ofLiteral("127.0.0." + (2 + count)), 0));
+            }
+            assertThat(readUntilClosed(sockets.get(50))).isZero();
+
+            cluster.exchangeHello(honest, Lane.LIVE);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void newConnectionReplacesTheStaleOne() throws Exception {
         SSLSocket stale = cluster.openLane(1, address, Lane.LIVE);
         SSLSocket current = cluster.openLane(1, address, Lane.LIVE);

@@ -1,0 +1,12 @@
+# K61: a flood from many addresses evicted peers' handshakes
+
+**Found by** a reviewer (a model), as the remainder of [K28](k28-handshakes.md).
+
+**Cause.** With one connection per address, the evicted one was simply the oldest, so a flood at both ends kept a lost link down.
+
+**Fix.** `ConnectionLimiter` remembers two addresses per peer: the one last dialed, and the source of its last authenticated connection. Two connections from such an address, one per lane, do not count
+in the choice of the evicted one. Preferring those addresses without a limit was rejected, because a liar could then fill all slots and lock out a peer with a new address.
+
+**Test.** `PeerInputTest.floodFromManyAddressesEvictsNoHandshakeOfAKnownPeer` failed without the fix.
+
+**Limit.** A peer whose source address differs from its listed one is unprotected until its first connection after this validator's start. Behind a proxy that hides source addresses, all connections look alike.

@@ -40,14 +40,13 @@ final class BacklogFetch {
     private static final long SLOW_ROUND_MILLIS = 25;
 
     private static final int SAMPLE_ROUNDS = 3;
-    /** Two slow replies in succession show for this long that the own link is the limit. */
-    private static final long SLOW_LINK_MILLIS = 10_000;
 
     private final CoreContext context;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
     private final QueueingDelay queueingDelay;
     private final RandomGenerator random;
+    private final SlowReplies slowReplies;
     private final long[] retryMillis;
     private int sourcePeer = NO_PEER;
     private long sentMillis;
@@ -59,8 +58,6 @@ final class BacklogFetch {
     private long firstDeliveredRound;
 
     private long anchorRound;
-    private boolean wasReplySlow;
-    private long slowUntilMillis = Long.MIN_VALUE;
     /** The reached round when the latest request was sent. */
     private long initialRound = Long.MIN_VALUE;
     /** No other peer is asked for the slots below the anchor while the request is open. */
@@ -72,6 +69,7 @@ final class BacklogFetch {
         this.pendingUnits = pendingUnits;
         this.queueingDelay = queueingDelay;
         random = context.createRandom("backlog sources");
+        slowReplies = new SlowReplies(context.cluster().getCommittee().getFaultBound());
         retryMillis = new long[context.getValidatorCount()];
         Arrays.fill(retryMillis, Long.MIN_VALUE);
     }
@@ -85,7 +83,7 @@ final class BacklogFetch {
     }
 
     boolean isLinkSlow() {
-        return context.getNowMillis() < slowUntilMillis;
+        return slowReplies.isLinkSlow(context.getNowMillis());
     }
 
     /** Returns the one of idlePeers to ask now, or NO_PEER. */
@@ -135,8 +133,7 @@ final class BacklogFetch {
             arrivalMillis = deliveredMillis;
         } else if (round - SAMPLE_ROUNDS >= firstDeliveredRound) {
             boolean isReplySlow = deliveredMillis - arrivalMillis >= SLOW_ROUND_MILLIS * SAMPLE_ROUNDS;
-            slowUntilMillis = isReplySlow && wasReplySlow ? deliveredMillis + SLOW_LINK_MILLIS : Long.MIN_VALUE;
-            wasReplySlow = isReplySlow;
+            slowReplies.recordReply(peer, isReplySlow, deliveredMillis);
             firstDeliveredRound = Long.MAX_VALUE;
         }
     }

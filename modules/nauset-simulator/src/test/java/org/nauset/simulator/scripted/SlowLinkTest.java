@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.genesis.Genesis;
@@ -120,6 +121,30 @@ class SlowLinkTest {
         cluster.startValidator(0);
 
         cluster.waitUntil("a unit", () -> cluster.getValidator(0).getHighestSentRound() > round);
+    }
+
+    @Test
+    void orderingContinuesWithRoundTripsBelowOneMinute() {
+        assertOrderingContinues(25_000);
+    }
+
+    /** See journal/bugs/k62-round-trips-above-one-minute.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void orderingContinuesWithRoundTripsAboveOneMinute() {
+        assertOrderingContinues(35_000);
+    }
+
+    private static void assertOrderingContinues(long delayMillis) {
+        ScriptedCluster cluster = new ScriptedCluster(_ -> {});
+        cluster.stopValidator(3);
+        delayLinks(cluster, delayMillis);
+        cluster.runFor(10 * delayMillis);
+        long height = cluster.getReportedHeight();
+
+        cluster.runFor(20 * delayMillis);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height);
     }
 
     /** Delays both directions of validator 0's links. */

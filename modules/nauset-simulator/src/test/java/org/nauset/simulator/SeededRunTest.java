@@ -40,6 +40,7 @@ class SeededRunTest {
                         "fences",
                         "epoch_boundaries",
                         "version_activations",
+                        "remote_key_failures",
                         "envelopes_of_expiring_keys",
                         "outcome_bad_signature",
                         "upgraded_validators",

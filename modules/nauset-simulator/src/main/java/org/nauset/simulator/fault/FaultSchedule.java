@@ -41,6 +41,9 @@ public final class FaultSchedule {
         } else if (context.random().drawBoolean(0.15)) {
             LyingFaults.assignFetchLies(cluster, durationMicros);
         }
+        if (context.random().drawBoolean(0.1)) {
+            RemoteKeyFaults.assignRemoteKeys(cluster, durationMicros);
+        }
         if (context.random().nextBoolean()) {
             context.coverage().incrementCount("runs_ending_with_exact_quorum");
             context.scheduler().scheduleAt(durationMicros, () -> {

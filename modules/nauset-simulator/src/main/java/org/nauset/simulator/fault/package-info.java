@@ -11,6 +11,7 @@
  *       concurrently used journals; another request secret; pruned receipts; revocation. (Durable gateways. Sometimes
  *       the active instance stays cut off for good.)
  *   <li>Registrations under a member key that the running change replaces or removes. (Not counted as a fault.)
+ *   <li>Outages and failed calls of remote validator keys. (All honest validators.)
  *   <li>A full key directory. (Any set of validators.)
  *   <li>Kills of recipients while a change is preparing, until the faults end. (f members and any newcomers.)
  *   <li>A retired validator is stopped for good as soon as it reports that it may be wiped, also after the faults have

@@ -98,7 +98,6 @@ class Callers:
 class FaultInjector:
     def __init__(self, deployment: Deployment):
         self.deployment = deployment
-        self.live_processes: set[subprocess.Popen] = set()
         self.database = deployment.start_database(deployment.allocate_port())
         self.replica_port = deployment.allocate_port()
         options = ["--journal-url", format_journal_url([self.database.port, self.replica_port])]
@@ -117,18 +116,13 @@ class FaultInjector:
         return ready_gateways[0]
 
     def wait_for_instances(self) -> None:
-        """Like a supervisor, restarts an instance that found no database at its start. One that has been live must not exit."""
+        """No instance may exit, also if it starts without its database."""
 
         def is_live(gateway: Server) -> bool:
             if gateway.process.poll() is not None:
                 last_line = gateway.log_file.read_text().splitlines()[-1]
-                if gateway.process in self.live_processes or "cannot open the journal" not in last_line:
-                    raise RuntimeError(f"port={gateway.port} has exit_code={gateway.process.returncode}: {last_line}")
-                gateway.start_process()
-            if send_request(gateway, "GET", "/livez")[0] != 200:
-                return False
-            self.live_processes.add(gateway.process)
-            return True
+                raise RuntimeError(f"port={gateway.port} has exit_code={gateway.process.returncode}: {last_line}")
+            return send_request(gateway, "GET", "/livez")[0] == 200
 
         wait_until("both instances are live", lambda: all([is_live(gateway) for gateway in self.gateways]))
 

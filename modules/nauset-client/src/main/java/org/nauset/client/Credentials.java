@@ -57,7 +57,7 @@ public final class Credentials {
     /**
      * The configured request secret, or else one derived from the key's seed, or without a seed the client ID, which is public.
      *
-     * @throws ConfigException for a remote key without a secret, because it may have been a key file with a derived one
+     * @throws ConfigException for a custom or remote key without a secret
      */
     public byte[] deriveRequestSecret(Digest clusterId) {
         if (requestSecret != null) {
@@ -68,7 +68,8 @@ public final class Credentials {
                     "a durable gateway with its key in an HSM needs request_secret_file; if the key was in a file, `nauset gateway export-secret` with that key_file writes it");
         }
         if (seed == null) {
-            return getClientId().toBytes().toByteArray();
+            throw new ConfigException(
+                    "a durable gateway with a custom SigningKey needs Credentials.withRequestSecret; if it has run without one, its secret is the 32 bytes of getClientId()");
         }
         Bytes info = new ByteWriter()
                 .writeFixedBytes(Domain.REQUEST_SECRET.getTag())
@@ -83,7 +84,9 @@ public final class Credentials {
 
     /** False if {@link #deriveRequestSecret} is public, so that anyone could test a guessed payload against a request digest. */
     public boolean hasPrivateRequestSecret() {
-        return requestSecret != null || seed != null;
+        return requestSecret == null
+                ? seed != null
+                : !Bytes.wrap(requestSecret).equals(getClientId().toBytes());
     }
 
     public Caller getCaller() {

@@ -88,7 +88,7 @@ public final class DurableGateway implements AutoCloseable {
     /**
      * Blocks until the instance is active or a standby, for at most 10 s; after that it continues in the background.
      *
-     * @throws IllegalStateException if the journal cannot be opened, or belongs to another gateway or cluster
+     * @throws IllegalStateException if the database refuses the configuration, or the journal belongs to another gateway or cluster
      * @throws ClientException if the cluster rejects the key
      */
     public static DurableGateway open(
@@ -142,7 +142,7 @@ public final class DurableGateway implements AutoCloseable {
             return rejectArgument(
                     "payload_bytes=" + payloadBytes + "; expected 1 to " + getMaxPayloadBytes(instruction));
         } else if (instruction.isSealed() && !credentials.hasPrivateRequestSecret()) {
-            return rejectArgument("sealing with a custom SigningKey needs Credentials.withRequestSecret,"
+            return rejectArgument("sealing needs Credentials.withRequestSecret with another secret than the client ID,"
                     + " because the request digest would otherwise let anyone test a guessed payload");
         }
         Instruction copy = new Instruction(
@@ -189,7 +189,7 @@ public final class DurableGateway implements AutoCloseable {
         return RecipientNames.resolveRecipients(client, credentials, list);
     }
 
-    /** Fails with NOT_FOUND if the journal does not hold the key. */
+    /** Fails with NOT_FOUND if the journal does not hold the key, once a quorum has confirmed that no other journal is newer. */
     public CompletableFuture<DurableSubmission> find(String idempotencyKey) {
         return addRequest(Request.Kind.FIND, idempotencyKey, Bytes.EMPTY, null);
     }

@@ -51,7 +51,7 @@ class DurableGatewayTest extends GatewayFixture {
         assertThat(waitForOutcome(second.cancel("k"))).isEqualTo(outcome);
         assertThatThrownBy(() -> waitForResult(second.submit("k", createPayload(1))))
                 .hasCauseInstanceOf(KeyConflictException.class);
-        assertRefused(second.find("K"), ErrorCode.NOT_FOUND);
+        assertNotFound(second, "K");
         assertRefused(second.find(".."), ErrorCode.MALFORMED);
         // An equal payload under another key is another payment.
         waitForOutcome(second.submit("other", createPayload(0)));
@@ -131,7 +131,7 @@ class DurableGatewayTest extends GatewayFixture {
         }
         waitForPhase(gateway, Phase.ACTIVE);
 
-        assertRefused(gateway.find("k0"), ErrorCode.NOT_FOUND);
+        assertNotFound(gateway, "k0");
         assertThat(waitForOutcome(gateway.find("k1")).status()).isEqualTo(Outcome.Status.FINAL);
         assertThat(listOrderedPayloads()).containsExactly(createPayload(1));
         payKeys(gateway, 0, 2);
@@ -163,7 +163,7 @@ class DurableGatewayTest extends GatewayFixture {
             payKeys(gateway, index, 1);
             waitForResult(gateway.find("k" + index));
         }
-        assertRefused(gateway.find("k0"), ErrorCode.NOT_FOUND);
+        assertNotFound(gateway, "k0");
     }
 
     @Test
@@ -271,16 +271,17 @@ class DurableGatewayTest extends GatewayFixture {
         int stepCount = JournalWorker.MAX_STEP_REQUEST_COUNT;
         DurableGateway gateway = openGateway(addFaults(getJournal("a")));
         waitForPhase(gateway, Phase.ACTIVE);
+        payAndCommitKeys(gateway, 1);
         faults.heartbeatSignal = new CountDownLatch(1);
         CompletableFuture<List<CompletableFuture<DurableSubmission>>> refusals;
         try {
             waitUntil(() -> faults.isHeartbeatSuspended);
-            List<CompletableFuture<DurableSubmission>> replies = findUnknownKeys(gateway, stepCount + 1);
+            List<CompletableFuture<DurableSubmission>> replies = findPaidKey(gateway, stepCount + 1);
             assertThat(replies).noneMatch(CompletableFuture::isDone);
             // These run on the journal's thread: within the full step, and within the next one.
             var unused = replies.get(0).handle((submission, failure) -> skippedMillis.addAndGet(2000));
             refusals = replies.get(stepCount)
-                    .handle((submission, failure) -> findUnknownKeys(gateway, stepCount + 5).stream()
+                    .handle((submission, failure) -> findPaidKey(gateway, stepCount + 5).stream()
                             .filter(CompletableFuture::isDone)
                             .toList());
         } finally {
@@ -288,11 +289,11 @@ class DurableGatewayTest extends GatewayFixture {
         }
 
         assertThat(waitForResult(refusals)).hasSize(5).allSatisfy(reply -> assertRefused(reply, ErrorCode.OVERLOADED));
-        submitUntilAccepted(gateway, 0);
+        submitUntilAccepted(gateway, 1);
     }
 
-    private static List<CompletableFuture<DurableSubmission>> findUnknownKeys(DurableGateway gateway, int count) {
-        return Stream.generate(() -> gateway.find("unknown")).limit(count).toList();
+    private static List<CompletableFuture<DurableSubmission>> findPaidKey(DurableGateway gateway, int count) {
+        return Stream.generate(() -> gateway.find("k0")).limit(count).toList();
     }
 
     private static Credentials createUnknownCredentials() {

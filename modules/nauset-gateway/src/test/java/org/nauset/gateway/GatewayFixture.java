@@ -2,6 +2,7 @@ package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
 import com.google.common.reflect.Reflection;
@@ -254,7 +255,18 @@ abstract class GatewayFixture {
     /** A caller gets an outcome before its commit, which precedes the next reply. */
     static void payAndCommitKeys(DurableGateway gateway, int count) {
         payKeys(gateway, 0, count);
-        assertRefused(gateway.find("unknown"), ErrorCode.NOT_FOUND);
+        assertNotFound(gateway, "unknown");
+    }
+
+    /** Like a caller, repeats the lookup if the validators' confirmation is late. */
+    static void assertNotFound(DurableGateway gateway, String key) {
+        waitUntil(() -> {
+            ClientException error = assertThrows(ClientException.class, () -> waitForResult(gateway.find(key)));
+            if (error.getCode() != ErrorCode.NOT_FOUND) {
+                assertThat(error).hasMessageContaining("no quorum of validators has confirmed");
+            }
+            return error.getCode() == ErrorCode.NOT_FOUND;
+        });
     }
 
     static void assertAmbiguous(DurableGateway gateway, int index) {

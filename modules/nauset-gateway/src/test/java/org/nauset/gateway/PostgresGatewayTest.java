@@ -1,11 +1,16 @@
 package org.nauset.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,5 +97,33 @@ class PostgresGatewayTest extends GatewayFixture {
         waitForPhase(former, Phase.ACTIVE);
         payKeys(former, 0, 3);
         assertOrderedOnce(3);
+    }
+
+    @Test
+    void instanceThatStartsWithoutItsDatabaseWaitsForIt() throws Exception {
+        JournalSettings journal = getJournal("a");
+        // A bound socket that does not listen refuses connections.
+        try (Socket reserved = new Socket()) {
+            reserved.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            JournalSettings stopped = JournalSettings.createForPostgres(
+                    "jdbc:postgresql://127.0.0.1:" + reserved.getLocalPort() + "/postgres");
+            AtomicInteger attemptCount = new AtomicInteger();
+
+            DurableGateway gateway = openGateway(new JournalSettings(
+                    identity ->
+                            (attemptCount.incrementAndGet() <= 3 ? stopped : journal).connector.openDatabase(identity),
+                    journal.keyRetention));
+
+            waitForPhase(gateway, Phase.ACTIVE);
+            payKeys(gateway, 0, 1);
+        }
+    }
+
+    @Test
+    void instanceThatStartsWithAnUnknownUserFails() {
+        String url = "jdbc:postgresql://127.0.0.1:" + PostgresServer.INSTANCE.getPort() + "/postgres?user=unknown";
+
+        assertThatThrownBy(() -> openGateway(JournalSettings.createForPostgres(url)))
+                .hasMessageContaining("cannot open the journal");
     }
 }

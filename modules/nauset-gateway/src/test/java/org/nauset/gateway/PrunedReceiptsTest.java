@@ -51,7 +51,7 @@ class PrunedReceiptsTest extends GatewayFixture {
         } else {
             assertUnknownOutcome(second, 0);
         }
-        assertRefused(second.find("k2"), ErrorCode.NOT_FOUND);
+        assertNotFound(second, "k2");
         assertThat(listOrderedPayloads()).hasSize(isOrdered ? 2 : 1);
     }
 

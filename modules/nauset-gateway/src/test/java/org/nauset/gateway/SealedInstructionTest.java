@@ -124,7 +124,7 @@ class SealedInstructionTest extends GatewayFixture {
                 .hasMessageContainingAll("MALFORMED", "memberIndex=3 has no encryption key");
         assertThatThrownBy(() -> waitForResult(gateway.submit("k", Instruction.createUnsealed(PAYMENT, Set.of(4)))))
                 .hasMessageContainingAll("MALFORMED", "memberIndex=4 is not a member");
-        assertRefused(gateway.find("k"), ErrorCode.NOT_FOUND);
+        assertNotFound(gateway, "k");
 
         keyrings.publishKey(3, false);
         assertThat(waitForOutcome(gateway.submit("k", instruction)).status()).isEqualTo(Outcome.Status.FINAL);
@@ -218,7 +218,10 @@ class SealedInstructionTest extends GatewayFixture {
     void sealingIsRefusedWithAPublicRequestSecret() throws Exception {
         Credentials credentials = Credentials.create(
                 CallerRole.GATEWAY, 0, cluster.getGatewayCredentials(0).getKey());
-        DurableGateway gateway = openGateway(getJournal("a"), credentials);
+        DurableGateway gateway = openGateway(
+                getJournal("a"),
+                credentials.withRequestSecret(
+                        credentials.getClientId().toBytes().toByteArray()));
         assertThatThrownBy(() -> waitForResult(gateway.submit("k", SEALED))).hasMessageContaining("withRequestSecret");
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.ClientException;
@@ -19,6 +21,7 @@ import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.fake.FakeValidator;
 import org.nauset.client.gateway.GatewaySettings;
+import org.nauset.client.gateway.SessionConfirmer;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.store.SqliteDatabases;
 import org.nauset.gateway.internal.store.TestDatabases;
@@ -160,5 +163,36 @@ class SqliteGatewayTest extends GatewayFixture {
 
         waitForPhase(gateway, Phase.ACTIVE);
         payKeys(gateway, 0, 1);
+    }
+
+    @Test
+    void sessionIsConfirmedOnlyByAQuorumThatKnowsNoLaterOne() throws Exception {
+        openActiveGateway("a").close();
+        try (SessionConfirmer confirmer =
+                new SessionConfirmer(cluster.getContext(), cluster.getGatewayCredentials(0))) {
+            cluster.getValidator(3).crash();
+            waitUntil(() -> waitForResult(confirmer.confirmSession(1)));
+
+            openActiveGateway("b").close();
+            assertThat(waitForResult(confirmer.confirmSession(1))).isFalse();
+            waitUntil(() -> waitForResult(confirmer.confirmSession(2)));
+
+            cluster.getValidator(2).crash();
+            assertThat(waitForResult(confirmer.confirmSession(2))).isFalse();
+        }
+    }
+
+    @Test
+    void fileOfAStoppedInstanceHasNoDecidedPayload(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("journal.sqlite");
+        String text = "ACCOUNT-7 ";
+        try (DurableGateway gateway = openGateway(JournalSettings.createForSqlite(file))) {
+            waitForOutcome(gateway.submit("a", Bytes.wrap(text.repeat(2000).getBytes(StandardCharsets.US_ASCII))));
+            // Its reply follows the outcome's commit.
+            waitForResult(gateway.find("a"));
+        }
+
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(text))
+                .isFalse();
     }
 }

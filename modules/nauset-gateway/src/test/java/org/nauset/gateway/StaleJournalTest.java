@@ -220,7 +220,7 @@ class StaleJournalTest extends GatewayFixture {
         databases.executeSql("a", "UPDATE nauset_pending SET content = substr(content, 2) WHERE sequence > 0");
 
         DurableGateway second = openActiveGateway("a");
-        assertRefused(second.find("k2"), ErrorCode.NOT_FOUND);
+        assertNotFound(second, "k2");
         payKeys(second, 0, 3);
         assertOrderedOnce(3);
     }

@@ -87,7 +87,7 @@ class UpgradeTest extends GatewayFixture {
             known.forEach(submission -> cluster.getContext()
                     .getVerifier()
                     .verifyReceipt(waitForResult(submission.outcome()).receipt()));
-            assertRefused(gateway.find("k5"), ErrorCode.NOT_FOUND);
+            assertNotFound(gateway, "k5");
             gateway.close();
         }
         assertOrderedOnce(3);

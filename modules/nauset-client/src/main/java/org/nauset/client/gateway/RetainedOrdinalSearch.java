@@ -19,8 +19,11 @@ import org.nauset.protocol.grpc.GatewayStatus;
  */
 final class RetainedOrdinalSearch {
     interface Listener {
-        /** @param includesRevocation true if the entry before ordinal is the gateway's revocation */
-        void handleRetainedOrdinal(long ordinal, boolean includesRevocation);
+        /**
+         * @param includesRevocation true if the entry before ordinal is the gateway's revocation
+         * @param prunedEndMillis no entry before ordinal has a later block time
+         */
+        void handleRetainedOrdinal(long ordinal, boolean includesRevocation, long prunedEndMillis);
     }
 
     /** After a quorum has finished, the time for the other validators, which may be reading an archive. */
@@ -103,22 +106,37 @@ final class RetainedOrdinalSearch {
                         && !followedValidators.get(bisection.validatorIndex))
                 .min(Comparator.comparingLong(bisection -> bisection.highOrdinal))
                 .orElse(null);
+        long prunedEndMillis = computePrunedEndMillis(lowest == null ? commonOrdinal : lowest.highOrdinal, faultBound);
         stopSearch();
         if (lowest != null) {
             followedValidators.set(lowest.validatorIndex);
-            listener.handleRetainedOrdinal(lowest.highOrdinal, false);
+            listener.handleRetainedOrdinal(lowest.highOrdinal, false, prunedEndMillis);
             return;
         }
         long revokedCount = finished.stream()
                 .filter(bisection ->
                         bisection.isRevoked && !bisection.hasReceipt && bisection.highOrdinal == commonOrdinal)
                 .count();
-        listener.handleRetainedOrdinal(commonOrdinal, revokedCount > faultBound);
+        listener.handleRetainedOrdinal(commonOrdinal, revokedCount > faultBound, prunedEndMillis);
+    }
+
+    /** The (f + 1)th lowest time for the entries before ordinal, which is at least an honest validator's; or Long.MAX_VALUE. */
+    private long computePrunedEndMillis(long ordinal, int faultBound) {
+        return bisections.stream()
+                .filter(bisection -> bisection.lowOrdinal >= ordinal - 1 && bisection.prunedEndMillis > 0)
+                .mapToLong(bisection -> bisection.prunedEndMillis)
+                .sorted()
+                .skip(faultBound)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private final class Bisection extends StatusQuery.Exchange {
-        /** Pruned. */
-        long lowOrdinal = prunedOrdinal;
+        /** Pruned, or below the search. The first ordinal is probed again, because its archive may have returned. */
+        long lowOrdinal = prunedOrdinal - 1;
+
+        /** What the validator has reported for lowOrdinal, or 0. */
+        long prunedEndMillis;
         /** Delivered if hasReceipt, and otherwise the validator's next ordinal. */
         long highOrdinal;
 
@@ -133,7 +151,7 @@ final class RetainedOrdinalSearch {
 
         @Override
         void processStatus(GatewayStatus status) {
-            if (status.getNextOrdinal() > lowOrdinal) {
+            if (status.getNextOrdinal() > Math.max(lowOrdinal, prunedOrdinal)) {
                 highOrdinal = hasReceipt ? highOrdinal : status.getNextOrdinal();
                 isRevoked = status.getIsRevoked();
                 probeMidpoint();
@@ -155,6 +173,7 @@ final class RetainedOrdinalSearch {
         public void handleFailure(ClientException error) {
             if (error.getCode() == ErrorCode.PRUNED && probedOrdinal > lowOrdinal && probedOrdinal < highOrdinal) {
                 lowOrdinal = probedOrdinal;
+                prunedEndMillis = error.getError().getPrunedEndMillis();
                 probeMidpoint();
                 eventHandler.run();
             } else {

@@ -37,6 +37,11 @@ public final class SessionChannel implements AutoCloseable {
          */
         void handlePrunedReceipts(boolean includesRevocation);
 
+        /** The channel calls this form. No entry before the next receipt has a block time after prunedEndMillis, which may be Long.MAX_VALUE. */
+        default void handlePrunedReceipts(boolean includesRevocation, long prunedEndMillis) {
+            handlePrunedReceipts(includesRevocation);
+        }
+
         /** More than f validators have reported sessionId, so the gateway has or had it. It is repeated while no session is started. */
         void handleSessionId(SessionId sessionId);
 

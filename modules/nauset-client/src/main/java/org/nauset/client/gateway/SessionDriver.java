@@ -218,13 +218,16 @@ final class SessionDriver extends AbstractGatewayDriver {
         }
     }
 
-    private void handleRetainedOrdinal(long ordinal, boolean includesRevocation) {
+    private void handleRetainedOrdinal(long ordinal, boolean includesRevocation, long prunedEndMillis) {
+        boolean skipsReceipts = ordinal != router.getNextOrdinal();
         if (includesRevocation) {
             handleRevocation();
         } else {
             continueReceipts(ordinal);
         }
-        listener.handlePrunedReceipts(includesRevocation);
+        if (skipsReceipts) {
+            listener.handlePrunedReceipts(includesRevocation, prunedEndMillis);
+        }
     }
 
     private void continueReceipts(long ordinal) {

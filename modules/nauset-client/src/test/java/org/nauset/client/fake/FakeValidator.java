@@ -165,6 +165,7 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
     private int cutOffBlockCount;
     private long cutOffNanos;
     private volatile long firstRetainedPosition;
+    public volatile long prunedEndMillis;
     private volatile Behavior behavior = Behavior.HONEST;
     private volatile int maxQueuedCount = Integer.MAX_VALUE;
     private volatile UnaryOperator<ValidatorStatus.Builder> statusFilter = UnaryOperator.identity();
@@ -630,7 +631,9 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
                     .map(Receipt::leaf)
                     .anyMatch(isRequested.and(leaf -> leaf.position() < firstRetainedPosition));
             if (isPruned) {
-                responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test")));
+                responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.PRUNED, "test").toBuilder()
+                        .setPrunedEndMillis(prunedEndMillis)
+                        .build()));
             }
             return isPruned;
         }

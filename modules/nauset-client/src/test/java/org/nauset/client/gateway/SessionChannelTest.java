@@ -43,6 +43,7 @@ final class SessionChannelTest {
     /** The argument of each call of handlePrunedReceipts. */
     private final List<Boolean> prunedReports = new CopyOnWriteArrayList<>();
 
+    private final List<Long> prunedEndTimes = new CopyOnWriteArrayList<>();
     private final List<ClientException> closeReasons = new CopyOnWriteArrayList<>();
     private Credentials credentials = cluster.getGatewayCredentials(0);
 
@@ -201,6 +202,21 @@ final class SessionChannelTest {
     }
 
     @Test
+    void datesPrunedReceiptsNoEarlierThanAnHonestValidatorDoes() {
+        cluster.openSession(0);
+        cluster.openSession(0);
+        for (int index = 0; index < 4; index++) {
+            cluster.getValidator(index).setFirstRetainedPosition(1);
+            cluster.getValidator(index).prunedEndMillis = index == 0 ? 1 : 5000;
+        }
+        openChannel(0);
+
+        waitUntil(() -> !prunedReports.isEmpty());
+
+        assertThat(prunedEndTimes).containsExactly(5000L);
+    }
+
+    @Test
     void reportsAPrunedRevocation() {
         cluster.openSession(0);
         revokeKey();
@@ -298,6 +314,12 @@ final class SessionChannelTest {
                     @Override
                     public void handlePrunedReceipts(boolean includesRevocation) {
                         prunedReports.add(includesRevocation);
+                    }
+
+                    @Override
+                    public void handlePrunedReceipts(boolean includesRevocation, long prunedEndMillis) {
+                        prunedEndTimes.add(prunedEndMillis);
+                        handlePrunedReceipts(includesRevocation);
                     }
 
                     @Override

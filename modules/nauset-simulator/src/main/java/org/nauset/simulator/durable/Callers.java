@@ -92,11 +92,13 @@ final class Callers {
     private final class Attempt {
         private final Call call;
         private final boolean wasAccepted;
+        private final int entryCount;
         private boolean hasEnded;
 
         Attempt(Call call) {
             this.call = call;
             wasAccepted = checker.isAccepted(call.key());
+            entryCount = checker.countEntries(call.key());
         }
 
         void sendRequest() {
@@ -134,7 +136,7 @@ final class Callers {
                 if (refusal == null) {
                     handler.accept(result);
                 } else {
-                    endAttempt(checker.checkRefusal(call, refusal, wasAccepted));
+                    endAttempt(checker.checkRefusal(call, refusal, wasAccepted, entryCount));
                 }
             }));
         }

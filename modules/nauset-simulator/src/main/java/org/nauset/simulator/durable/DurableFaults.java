@@ -95,7 +95,6 @@ final class DurableFaults {
             case RELEASED_ENVELOPES -> access.releaseEnvelopes();
             case DATABASE_DISCONNECTION -> database.endConnection();
             case FAILED_COMMIT -> {
-                checker.recordCause(Cause.FAILED_COMMIT);
                 database.failNextCommit(random.nextBoolean());
             }
             case RESTORE -> restoreJournal(drawBackup());

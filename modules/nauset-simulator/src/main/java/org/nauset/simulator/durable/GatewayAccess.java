@@ -11,6 +11,7 @@ import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.simulator.check.ClientModel;
 import org.nauset.simulator.check.LedgerChecker;
@@ -39,6 +40,7 @@ final class GatewayAccess {
     private final long[] retainedOrdinals;
 
     private long nextOrdinal;
+    private long sessionNumber;
 
     GatewayAccess(
             SimulatedCluster cluster, ClientIdentity identity, SigningKey key, Consumer<Receipt> receiptListener) {
@@ -61,6 +63,8 @@ final class GatewayAccess {
                 /* hostileLinkProbability= */ hasHostileLinks ? 1 : 0);
         model.setReceiptListener(receipt -> {
             nextOrdinal = receipt.leaf().ordinal() + 1;
+            SessionStart start = receipt.leaf().attributes().getSessionStart();
+            sessionNumber = start == null ? sessionNumber : start.sessionId().number();
             receiptListener.accept(receipt);
             ports.addReceipt(receipt);
         });
@@ -72,6 +76,11 @@ final class GatewayAccess {
 
     Digest getGatewayId() {
         return ports.getIdentity().computeId();
+    }
+
+    /** That of the last certified open_session. */
+    long getSessionNumber() {
+        return sessionNumber;
     }
 
     boolean isPruned(int validatorIndex, long ordinal) {

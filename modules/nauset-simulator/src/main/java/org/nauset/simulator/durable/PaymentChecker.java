@@ -17,7 +17,6 @@ import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.KeyConflictException;
-import org.nauset.gateway.internal.port.JournalException;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
@@ -40,7 +39,7 @@ final class PaymentChecker {
         /** Instances have run with different copies of the journal. */
         SECOND_JOURNAL,
         SECOND_SECRET,
-        FAILED_COMMIT,
+
         /** It looks like the resumption of a memory snapshot, which lacks rows. */
         CLOCK_STEP,
         PRUNING
@@ -93,6 +92,10 @@ final class PaymentChecker {
 
     boolean isAccepted(String key) {
         return acceptedKeys.contains(key);
+    }
+
+    int countEntries(String key) {
+        return listEntries(key).size();
     }
 
     void checkEntry(Receipt receipt) {
@@ -151,8 +154,9 @@ final class PaymentChecker {
      * Returns false if the caller must repeat the call.
      *
      * @param wasAccepted whether the key had status 202 before the call was sent
+     * @param entryCount the number of its entries at that time
      */
-    boolean checkRefusal(Call call, Throwable refusal, boolean wasAccepted) {
+    boolean checkRefusal(Call call, Throwable refusal, boolean wasAccepted, int entryCount) {
         String answer;
         boolean isTrue;
         boolean mayHideEntries = causes.contains(Cause.PRUNING) || causes.contains(Cause.SECOND_SECRET);
@@ -186,7 +190,15 @@ final class PaymentChecker {
                 boolean isForgotten = !listEntries(call.key()).isEmpty()
                         ? findRetainedEntry(call.key(), getNewestBlockMillis()) == null
                         : mayHideEntries || revocation != null;
-                isTrue = call.kind() != Request.Kind.SUBMIT && (!wasAccepted || mayLackRows || isForgotten);
+                boolean wasDecided = entryCount > 0
+                        && getNewestBlockMillis()
+                                <= getBlockMillis(listEntries(call.key())
+                                                .get(entryCount - 1)
+                                                .receipt())
+                                        + keyRetention.toMillis();
+                isTrue = call.kind() != Request.Kind.SUBMIT
+                        && !wasDecided
+                        && (!wasAccepted || mayLackRows || isForgotten);
             }
             case ClientException error
             when error.getCode() == ErrorCode.UNAVAILABLE || error.getCode() == ErrorCode.OVERLOADED -> {
@@ -199,12 +211,10 @@ final class PaymentChecker {
         return true;
     }
 
-    /** An instance may exit only for an instance with another journal, or if its database fails before it has been a standby or a holder. */
-    void checkExit(IllegalStateException exit, boolean isStarting) {
-        boolean isJustified = exit.getCause() instanceof JournalException
-                ? isStarting && causes.contains(Cause.FAILED_COMMIT)
-                : causes.contains(Cause.SECOND_JOURNAL)
-                        && String.valueOf(exit.getMessage()).contains("another process has used the gateway key");
+    /** An instance may exit only for an instance with another journal. */
+    void checkExit(IllegalStateException exit) {
+        boolean isJustified = causes.contains(Cause.SECOND_JOURNAL)
+                && String.valueOf(exit.getMessage()).contains("another process has used the gateway key");
         if (!isJustified) {
             throw new InvariantViolation("durable_no_false_exit", exit.toString(), exit);
         }

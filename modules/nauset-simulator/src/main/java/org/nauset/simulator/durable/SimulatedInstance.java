@@ -64,8 +64,6 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     private long wallOffsetMillis;
     private long nextStepMicros = Long.MAX_VALUE;
     private boolean isFrozen;
-    /** Whether the process has yet to leave its first phase. */
-    private boolean isStarting;
 
     SimulatedInstance(String name, GatewayAccess access, GatewaySettings settings, PaymentChecker checker) {
         this.name = name;
@@ -148,6 +146,11 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
+        return CompletableFuture.completedFuture(!network.isIsolated() && access.getSessionNumber() <= sessionNumber);
+    }
+
+    @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
                 listener -> SessionChannel.open(network, settings, fromOrdinal, listener),
@@ -200,7 +203,7 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
         if (isFrozen) {
             return;
         }
-        isStarting |= machine == null;
+
         GatewayStateMachine running = machine == null ? createMachine(site) : machine;
         machine = running;
         Phase previousPhase = running.getStatus().phase();
@@ -209,14 +212,14 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
                 wakeUp();
             }
         } catch (IllegalStateException exit) {
-            checker.checkExit(exit, isStarting);
+            checker.checkExit(exit);
             restartProcess(site);
             return;
         }
         requests.clear();
         DurableStatus status = running.getStatus();
         if (status.phase() != previousPhase) {
-            isStarting = false;
+
             context.coverage()
                     .incrementCount("durable_phase_" + status.phase().name().toLowerCase(Locale.ROOT));
             traceEvent(status::toString);

@@ -80,6 +80,20 @@ final class ArchiveMiss {
                         : "this validator has not stored " + description + " yet");
     }
 
+    /** Dates the entries that error reports as deleted, unless a lookup since its creation may have missed later ones. It reads a block. */
+    static ApiError addPrunedEndMillis(BlockArchive archive, ApiError error) {
+        long height = archive.getFirstRetainedHeight();
+        CertifiedBlock first = error.getCode() == ErrorCode.PRUNED
+                        && archive.getAbandonedHeights().getLast() <= height
+                ? archive.readBlock(height)
+                : null;
+        return first == null || first.getHeader().firstPosition() != error.getFirstRetainedPosition()
+                ? error
+                : error.toBuilder()
+                        .setPrunedEndMillis(first.getHeader().timestampMillis())
+                        .build();
+    }
+
     boolean hasExpired() {
         return getElapsedMillis() >= GRACE_PERIOD_MILLIS;
     }

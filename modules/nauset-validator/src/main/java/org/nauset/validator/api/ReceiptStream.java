@@ -180,6 +180,9 @@ final class ReceiptStream {
             return true;
         }
         ApiError missError = earlierMiss == null ? null : earlierMiss.confirmError(earlierError, position);
+        if (missError != null && missError.equals(earlierError)) {
+            missError = ArchiveMiss.addPrunedEndMillis(context.archive(), missError);
+        }
         synchronized (this) {
             if (ordinal == nextOrdinal) {
                 RefusalException.throwIfPresent(missError);

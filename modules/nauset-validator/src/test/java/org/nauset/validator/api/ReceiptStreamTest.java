@@ -204,6 +204,7 @@ final class ReceiptStreamTest {
     @Test
     void reportsDeletedHistoryWithFirstRetainedPosition() throws Exception {
         fixture.archiveBlock(2, gateway);
+        fixture.ledger.timestampMillis = 5000;
         fixture.ledger.deleteBlocksBelow(fixture.appendBlock(2, gateway));
         NausetStub stub = fixture.connectAs(gateway);
         var stream = watchReceipts(stub, 0);
@@ -211,6 +212,7 @@ final class ReceiptStreamTest {
             assertThat(error.getCode()).isEqualTo(ErrorCode.PRUNED);
             assertThat(error.getFirstRetainedPosition()).isEqualTo(2);
         }
+        assertThat(stream.waitForError().getPrunedEndMillis()).isEqualTo(5000);
     }
 
     @Test

@@ -131,7 +131,12 @@ public final class ClientClusterChannel implements ClusterChannel {
 
         @Override
         public void handlePrunedReceipts(boolean includesRevocation) {
-            queueEvent(new ClusterEvent.ReceiptsPruned(includesRevocation));
+            handlePrunedReceipts(includesRevocation, Long.MAX_VALUE);
+        }
+
+        @Override
+        public void handlePrunedReceipts(boolean includesRevocation, long prunedEndMillis) {
+            queueEvent(new ClusterEvent.ReceiptsPruned(includesRevocation, prunedEndMillis));
         }
 
         @Override

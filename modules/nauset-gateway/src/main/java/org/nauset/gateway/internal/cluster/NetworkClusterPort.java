@@ -8,6 +8,7 @@ import org.nauset.client.Credentials;
 import org.nauset.client.Delivery;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.SessionChannel;
+import org.nauset.client.gateway.SessionConfirmer;
 import org.nauset.gateway.internal.port.ClusterChannel;
 import org.nauset.gateway.internal.port.ClusterPort;
 import org.nauset.protocol.block.BlockHeader;
@@ -19,6 +20,7 @@ public final class NetworkClusterPort implements ClusterPort {
     private final Credentials credentials;
     private final GatewaySettings settings;
     private final ClusterWatcher watcher;
+    private final SessionConfirmer sessionConfirmer;
     private final RecentDeliveries deliveries = new RecentDeliveries();
 
     public NetworkClusterPort(ClientContext context, Credentials credentials, GatewaySettings settings) {
@@ -26,6 +28,7 @@ public final class NetworkClusterPort implements ClusterPort {
         this.credentials = credentials;
         this.settings = settings;
         watcher = new ClusterWatcher(context, credentials);
+        sessionConfirmer = new SessionConfirmer(context, credentials);
     }
 
     @Override
@@ -44,6 +47,11 @@ public final class NetworkClusterPort implements ClusterPort {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
+        return sessionConfirmer.confirmSession(sessionNumber);
+    }
+
+    @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
         return new ClientClusterChannel(
                 listener -> SessionChannel.open(context, credentials, settings, fromOrdinal, listener),
@@ -59,5 +67,6 @@ public final class NetworkClusterPort implements ClusterPort {
     @Override
     public void close() {
         watcher.close();
+        sessionConfirmer.close();
     }
 }

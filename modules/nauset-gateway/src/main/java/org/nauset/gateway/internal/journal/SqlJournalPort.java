@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.journal;
 
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,8 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
                     new SqlSchema(database, statements, context.getIdentity()),
                     new SqlRowStore(database, statements, loader.getChecker()));
         } catch (SQLException exception) {
-            throw new JournalException(String.valueOf(exception.getMessage()), exception);
+            throw new JournalException(
+                    String.valueOf(exception.getMessage()), exception, exception instanceof SQLTransientException);
         }
     }
 
@@ -148,6 +150,7 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
         HeldJournal journal = loader.loadJournal(open.store(), open.store().readHeader(), oldOutcomes);
         JournalState state = journal.getState();
         journal.commitChanges(isRefusalOverridden ? state.withoutLostKeys() : state);
+        open.database().reclaimDroppedPages();
         return journal;
     }
 }

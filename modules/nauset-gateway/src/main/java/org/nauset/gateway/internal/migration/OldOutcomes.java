@@ -1,15 +1,14 @@
 package org.nauset.gateway.internal.migration;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords.Decided;
 import org.nauset.gateway.internal.port.JournalException;
@@ -29,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The table nauset_outcomes of formats 1 and 2. Rewriting it would pause payments for minutes, so it stays unchanged until all of it
  * has outlived the key retention. Its key index depends on a collation, so each holder of the journal scans the table, and builds
- * an index of 20 bytes per row in memory. For one thread.
+ * an index of 32 bytes per row in a temporary file. For one thread.
  */
 public final class OldOutcomes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OldOutcomes.class);
@@ -43,12 +42,7 @@ public final class OldOutcomes {
     private final VerifiedHistory history;
 
     /** Null until the scan. */
-    private @Nullable Totals totals;
-    /** Ascending. Each has a key's hash in its high half, and its index in the next two arrays in its low half. */
-    private long[] hashedIndexes = new long[0];
-
-    private long[] sequences = new long[0];
-    private int[] checksums = new int[0];
+    private @Nullable OldOutcomeIndex index;
 
     public OldOutcomes(SqlRowStore store, StatementCache statements, Digest gatewayId, VerifiedHistory history) {
         this.store = store;
@@ -58,50 +52,45 @@ public final class OldOutcomes {
     }
 
     Totals loadIndex() throws JournalException {
-        return totals == null ? store.runSql(() -> scanRows(row -> {})) : totals;
+        return index == null ? store.runSql(() -> scanRows(row -> {})) : index.getTotals();
     }
 
     /** Builds the index. */
     Totals scanRows(Consumer<OldOutcomeRow> rowHandler) throws SQLException {
-        IntStream.Builder keyHashes = IntStream.builder();
-        LongStream.Builder rowSequences = LongStream.builder();
-        IntStream.Builder rowChecksums = IntStream.builder();
-        statements.scanRows("SELECT " + OldOutcomeRow.COLUMNS + " FROM nauset_outcomes", TYPICAL_ROW_BYTES, result -> {
-            OldOutcomeRow row = OldOutcomeRow.read(result);
-            keyHashes.add(OldOutcomeRow.hashKey(row.key()));
-            rowSequences.add(row.sequence());
-            rowChecksums.add(row.computeChecksum());
-            rowHandler.accept(row);
-        });
-        sequences = rowSequences.build().toArray();
-        checksums = rowChecksums.build().toArray();
-        hashedIndexes = keyHashes.build().asLongStream().toArray();
-        Arrays.setAll(hashedIndexes, index -> (hashedIndexes[index] << Integer.SIZE) | index);
-        Arrays.sort(hashedIndexes);
-        totals = new Totals(
-                checksums.length, Arrays.stream(checksums).asLongStream().sum());
-        return totals;
+        try (OldOutcomeIndex.Builder builder = new OldOutcomeIndex.Builder()) {
+            statements.scanRows(
+                    "SELECT " + OldOutcomeRow.COLUMNS + " FROM nauset_outcomes", TYPICAL_ROW_BYTES, result -> {
+                        OldOutcomeRow row = OldOutcomeRow.read(result);
+                        builder.addRow(row);
+                        rowHandler.accept(row);
+                    });
+            index = builder.buildIndex();
+            return index.getTotals();
+        } catch (IOException | UncheckedIOException exception) {
+            throw new SQLException(
+                    "cannot write the index of nauset_outcomes to java.io.tmpdir="
+                            + System.getProperty("java.io.tmpdir") + ": " + exception.getMessage(),
+                    exception);
+        }
     }
 
     void releaseIndex() {
-        hashedIndexes = new long[0];
-        sequences = new long[0];
-        checksums = new int[0];
+        index = OldOutcomeIndex.EMPTY;
     }
 
     /** A key whose row is damaged gets an outcome without a receipt, so it is neither answered nor paid again. */
     Map<String, Decided> findOutcomes(List<String> keys, long retentionStartMillis) throws JournalException {
         List<Long> candidates = keys.stream()
-                .flatMap(key -> listIndexes(key).stream())
-                .map(index -> sequences[index])
+                .flatMap(key -> listEntries(key).stream())
+                .map(OldOutcomeIndex.Entry::sequence)
                 .toList();
         Map<Long, RowWithReceipt> rows = store.runSql(() -> readRows(candidates));
         Map<String, Decided> outcomes = new HashMap<>();
         for (String key : keys) {
-            for (int index : listIndexes(key)) {
-                RowWithReceipt stored = rows.get(sequences[index]);
-                if (stored == null || stored.row().computeChecksum() != checksums[index]) {
-                    outcomes.putIfAbsent(key, createDamagedOutcome(sequences[index]));
+            for (OldOutcomeIndex.Entry entry : listEntries(key)) {
+                RowWithReceipt stored = rows.get(entry.sequence());
+                if (stored == null || stored.row().computeChecksum() != entry.checksum()) {
+                    outcomes.putIfAbsent(key, createDamagedOutcome(entry.sequence()));
                 } else if (stored.row().key().equals(key)) {
                     Decided outcome = createOutcome(stored);
                     if (!isExpired(stored.row(), outcome.receipt(), retentionStartMillis)) {
@@ -142,16 +131,8 @@ public final class OldOutcomes {
         }
     }
 
-    private List<Integer> listIndexes(String key) {
-        long keyHash = OldOutcomeRow.hashKey(key);
-        int searchResult = Arrays.binarySearch(hashedIndexes, keyHash << Integer.SIZE);
-        List<Integer> indexes = new ArrayList<>();
-        for (int offset = searchResult < 0 ? -searchResult - 1 : searchResult;
-                offset < hashedIndexes.length && hashedIndexes[offset] >> Integer.SIZE == keyHash;
-                offset++) {
-            indexes.add((int) hashedIndexes[offset]);
-        }
-        return indexes;
+    private List<OldOutcomeIndex.Entry> listEntries(String key) {
+        return Objects.requireNonNullElse(index, OldOutcomeIndex.EMPTY).listEntries(key);
     }
 
     private Decided createOutcome(RowWithReceipt stored) {

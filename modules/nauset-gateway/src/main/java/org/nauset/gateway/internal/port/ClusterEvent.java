@@ -16,8 +16,9 @@ public sealed interface ClusterEvent {
      * No validator retains the next receipt. The stream continues at the first retained ordinal, or else with the next new entry.
      *
      * @param includesRevocation true if the gateway key is revoked and no later receipt is retained, so no event follows
+     * @param endMillis no entry before the next receipt has a later block time; Long.MAX_VALUE if validators do not report that
      */
-    record ReceiptsPruned(boolean includesRevocation) implements ClusterEvent {}
+    record ReceiptsPruned(boolean includesRevocation, long endMillis) implements ClusterEvent {}
 
     /** More than f validators have reported this ID, so the gateway has or had it. It may repeat, or be outdated. */
     record SessionReported(SessionId sessionId) implements ClusterEvent {}

@@ -18,6 +18,9 @@ public interface ClusterPort extends AutoCloseable {
     /** Completes with true once a quorum has reported its epoch after this call, and with false after a few seconds. */
     CompletableFuture<Boolean> confirmCommittee();
 
+    /** Completes with true once a quorum has reported no session after sessionNumber since this call, and otherwise with false. */
+    CompletableFuture<Boolean> confirmSession(long sessionNumber);
+
     /**
      * Starts to read the gateway's receipts at fromOrdinal, and to ask for its session ID.
      *

@@ -35,7 +35,7 @@ public final class GatewayStateMachine implements AutoCloseable {
     private final TakeoverTimer takeoverTimer = new TakeoverTimer();
     private volatile DurableStatus status = new DurableStatus(Phase.CONNECTING, "the gateway is starting", 0, null);
     private @Nullable JournalHolder holder;
-    /** Until then, a failure of the journal is an error of the configuration. */
+    /** Until then, a failure of the journal that is not transient is an error of the configuration. */
     private boolean hasStarted;
 
     /** @param wakeUpHandler asks for a step, on any thread */
@@ -62,7 +62,7 @@ public final class GatewayStateMachine implements AutoCloseable {
                 return hasMoreEvents;
             }
         } catch (JournalException exception) {
-            if (!hasStarted) {
+            if (!hasStarted && !exception.isTransient()) {
                 throw new IllegalStateException("cannot open the journal: " + exception.getMessage(), exception);
             }
             releaseJournal(Phase.CONNECTING, "the journal is unavailable: " + exception.getMessage());

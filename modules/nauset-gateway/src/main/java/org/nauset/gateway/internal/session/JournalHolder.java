@@ -49,6 +49,9 @@ final class JournalHolder implements AutoCloseable {
     private @Nullable String foreignEntry;
 
     private long publishedHeight;
+
+    /** That of the last {@link ClusterEvent.ReceiptsPruned}, until the next receipt. */
+    private long prunedEndMillis = Long.MAX_VALUE;
     /** When the last receipt arrived, or else when the wait for a session or an outcome began. */
     private long progressMillis;
 
@@ -142,7 +145,8 @@ final class JournalHolder implements AutoCloseable {
         } else if (event instanceof ClusterEvent.SessionReported reported) {
             recordSessionId(reported.sessionId(), /* isReported= */ true);
         } else if (event instanceof ClusterEvent.ReceiptsPruned pruned) {
-            handlePruning(pruned);
+            prunedEndMillis = pruned.endMillis();
+            handlePruning(pruned.includesRevocation());
         } else if (event instanceof ClusterEvent.ChannelFailed failed) {
             throw failed.error();
         }
@@ -151,9 +155,10 @@ final class JournalHolder implements AutoCloseable {
     private void handleReceipt(Receipt receipt) throws JournalException {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.ordinal() > records.getNextOrdinal()) {
-            handlePruning(new ClusterEvent.ReceiptsPruned(/* includesRevocation= */ false));
+            handlePruning(/* includesRevocation= */ false);
         }
-        records.advanceOrdinal(receipt);
+        records.advanceOrdinal(receipt, prunedEndMillis);
+        prunedEndMillis = Long.MAX_VALUE;
         opener.recordProgress();
         if (leaf.kind() == EntryKind.OPEN_SESSION) {
             handleSessionStart(Objects.requireNonNull(leaf.attributes().getSessionStart()));
@@ -196,8 +201,8 @@ final class JournalHolder implements AutoCloseable {
         records.recordOutcome(receipt, requestDigest, /* isNewestOfKey= */ state == SessionState.OPEN);
     }
 
-    private void handlePruning(ClusterEvent.ReceiptsPruned pruned) throws JournalException {
-        if (pruned.includesRevocation()) {
+    private void handlePruning(boolean includesRevocation) throws JournalException {
+        if (includesRevocation) {
             records.recordPrunedRevocation();
             enterRevokedState(SessionState.REVOCATION_PRUNED);
         } else if (state == SessionState.OPEN) {

@@ -66,6 +66,10 @@ final class KeyRecords {
         return nextOrdinal;
     }
 
+    long getSessionNumber() {
+        return sessionNumber;
+    }
+
     long getNextSequence() {
         return nextSequence;
     }
@@ -85,8 +89,8 @@ final class KeyRecords {
         return unreadEntries.listPrunedRanges();
     }
 
-    /** Precedes every other use of receipt. The ordinals that it skips are pruned. */
-    void advanceOrdinal(Receipt receipt) {
+    /** Precedes every other use of receipt. The ordinals that it skips are pruned, and have no block time after prunedEndMillis. */
+    void advanceOrdinal(Receipt receipt, long prunedEndMillis) {
         EntryLeaf leaf = receipt.leaf();
         if (leaf.ordinal() < nextOrdinal && leaf.kind() != EntryKind.REVOCATION) {
             throw new IllegalStateException(
@@ -99,7 +103,7 @@ final class KeyRecords {
             skippedEntries = new UnknownEntries(
                     skippedEntries == null ? nextOrdinal : skippedEntries.ordinal(),
                     leaf.ordinal(),
-                    KeyRetention.getBlockMillis(receipt));
+                    Math.min(prunedEndMillis, KeyRetention.getBlockMillis(receipt)));
         }
         nextOrdinal = leaf.ordinal() + 1;
     }
@@ -158,6 +162,11 @@ final class KeyRecords {
                     leaf.ordinal(), range.entries().endMillis() == 0 ? 0 : retention.computeFinalMillis(receipt)));
         }
         unreadEntries.removeEntry(range, leaf.ordinal(), KeyRetention.getBlockMillis(receipt));
+    }
+
+    /** No entry before endOrdinal has a block time after endMillis. */
+    void recordPrunedEndMillis(long endOrdinal, long endMillis) {
+        unreadEntries.limitEndMillis(endOrdinal, endMillis);
     }
 
     /** G2: the last receipt has opened this instance's session. The rows that remain have no entry, and never get one in an earlier session. */

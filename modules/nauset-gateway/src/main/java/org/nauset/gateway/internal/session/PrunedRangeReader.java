@@ -28,6 +28,9 @@ final class PrunedRangeReader implements AutoCloseable {
     /** The end of the range that the pass has reached; 0 between passes. */
     private long endOrdinal;
 
+    /** That of the last {@link ClusterEvent.ReceiptsPruned}, until the next receipt. */
+    private long prunedEndMillis;
+
     /** When the channel times out, or else when the next one is due. */
     private long dueMillis;
 
@@ -67,6 +70,7 @@ final class PrunedRangeReader implements AutoCloseable {
         } else if (isFirstPassDue || nowMillis >= dueMillis) {
             channel = context.cluster().openChannel(range.entries().ordinal(), wakeUpHandler);
             endOrdinal = range.entries().endOrdinal();
+            prunedEndMillis = Long.MAX_VALUE;
             dueMillis = nowMillis + EVENT_TIMEOUT_MILLIS;
         }
         return false;
@@ -86,10 +90,13 @@ final class PrunedRangeReader implements AutoCloseable {
         for (ClusterEvent event : events) {
             if (event instanceof ClusterEvent.ReceiptVerified verified) {
                 records.recordPrunedReceipt(verified.receipt());
+                records.recordPrunedEndMillis(verified.receipt().leaf().ordinal(), prunedEndMillis);
+                prunedEndMillis = Long.MAX_VALUE;
                 hasEnded |= verified.receipt().leaf().ordinal() + 1 >= endOrdinal;
                 dueMillis = nowMillis + EVENT_TIMEOUT_MILLIS;
             } else if (event instanceof ClusterEvent.ReceiptsPruned pruned) {
                 hasEnded |= pruned.includesRevocation();
+                prunedEndMillis = pruned.endMillis();
             } else {
                 hasEnded |= event instanceof ClusterEvent.ChannelFailed;
             }

@@ -171,10 +171,8 @@ final class RequestBatch {
     private void applyToUnknownKey(Request request) {
         checkAllKeysAreKnown(request);
         if (request.kind() != Request.Kind.SUBMIT) {
-            throw new ClientException(
-                    ErrorCode.NOT_FOUND, "idempotency_key=" + request.key() + " is not in the journal");
-        }
-        if (state == SessionState.REVOKED) {
+            replies.add(() -> denyAfterConfirmation(request));
+        } else if (state == SessionState.REVOKED) {
             OutcomeRow row = records.addRevokedKey(request);
             outcomesByKeyDigest.put(row.getKeyDigest(), row);
             answerWithOutcome(request, row);
@@ -189,6 +187,24 @@ final class RequestBatch {
             checkCapacity();
             applyToPendingKey(request, records.addPendingKey(request));
         }
+    }
+
+    /** An instance with another copy of the journal may have opened a session, and paid the key. Nothing follows a revocation. */
+    @SuppressWarnings("FutureReturnValueIgnored") // A confirmation does not fail.
+    private void denyAfterConfirmation(Request request) {
+        String message = "idempotency_key=" + request.key() + " is not in the journal";
+        CompletableFuture<Boolean> confirmation = state == SessionState.REVOKED
+                ? CompletableFuture.completedFuture(true)
+                : context.cluster().confirmSession(records.getSessionNumber());
+        confirmation.thenAccept(
+                isConfirmed -> request.reply()
+                        .completeExceptionally(
+                                isConfirmed
+                                        ? new ClientException(ErrorCode.NOT_FOUND, message)
+                                        : new ClientException(
+                                                ErrorCode.UNAVAILABLE,
+                                                message
+                                                        + ", but no quorum of validators has confirmed that this instance has the newest session")));
     }
 
     private void answerWithOutcome(Request request, OutcomeRow row) {

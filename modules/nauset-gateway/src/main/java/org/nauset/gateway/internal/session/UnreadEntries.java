@@ -86,6 +86,18 @@ final class UnreadEntries {
         }
     }
 
+    /** No entry before endOrdinal has a block time after endMillis. */
+    void limitEndMillis(long endOrdinal, long endMillis) {
+        prunedRanges.replaceAll(range -> {
+            UnknownEntries entries = range.entries();
+            return entries.endOrdinal() > endOrdinal || entries.endMillis() <= endMillis
+                    ? range
+                    : new PrunedRange(
+                            new UnknownEntries(entries.ordinal(), entries.endOrdinal(), endMillis),
+                            range.recordedMillis());
+        });
+    }
+
     /** No key depends on a range that was recorded before retentionStartMillis, so it is no longer requested. */
     void abandonExpiredRanges(long retentionStartMillis) {
         for (PrunedRange range : listPrunedRanges()) {

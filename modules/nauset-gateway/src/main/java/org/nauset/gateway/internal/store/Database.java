@@ -31,6 +31,19 @@ public interface Database extends AutoCloseable {
 
     boolean isDuplicateKey(SQLException exception);
 
+    /** Whether the database is down or unreachable, which no configuration of the gateway changes. */
+    boolean isUnavailable(SQLException exception);
+
+    /**
+     * Drops an object without reading its pages, in the current transaction.
+     *
+     * @param kind TABLE or INDEX
+     */
+    void dropDamagedObject(String kind, String name) throws SQLException;
+
+    /** Frees what {@link #dropDamagedObject} has left. It follows a commit. */
+    void reclaimDroppedPages() throws SQLException;
+
     /**
      * Takes the journal's lock until the connection ends. Returns false while another instance holds it. A holder of release 0.3.0
      * or earlier is always replaced, because it cannot pay in protocol version 4.

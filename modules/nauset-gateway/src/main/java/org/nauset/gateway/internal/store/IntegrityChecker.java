@@ -10,6 +10,7 @@ import org.nauset.protocol.encoding.Bytes;
 public final class IntegrityChecker {
     private final Bytes journalIdentity;
     private @Nullable String damage;
+    private long readableOutcomeCount = Long.MAX_VALUE;
 
     /** @param identity is part of each checksum, so that another journal's row counts as damaged */
     public IntegrityChecker(JournalIdentity identity) {
@@ -47,6 +48,16 @@ public final class IntegrityChecker {
 
     public void clearDamage() {
         damage = null;
+        readableOutcomeCount = Long.MAX_VALUE;
+    }
+
+    /** The number of outcomes before the first page that a repair has failed to read. */
+    long getReadableOutcomeCount() {
+        return readableOutcomeCount;
+    }
+
+    void recordReadableOutcomeCount(long rowCount) {
+        readableOutcomeCount = rowCount;
     }
 
     /** Returns the exception that ends the instance's hold of the journal. */

@@ -100,6 +100,21 @@ public final class PostgresDatabase implements Database {
     }
 
     @Override
+    public boolean isUnavailable(SQLException exception) {
+        return PostgresUrl.isUnavailable(exception);
+    }
+
+    @Override
+    public void dropDamagedObject(String kind, String name) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("DROP " + kind + " " + name);
+        }
+    }
+
+    @Override
+    public void reclaimDroppedPages() {}
+
+    @Override
     public boolean tryLock(boolean isForced) throws SQLException {
         List<LockHolder> holders = listHolders();
         List<Heartbeat> heartbeats = holders.stream().map(LockHolder::heartbeat).toList();

@@ -4,6 +4,8 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
+import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +15,8 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLState;
 
 /** A JDBC URL without its passwords, which go to the driver separately, because the driver logs URLs. Immutable. */
 public final class PostgresUrl {
@@ -24,6 +28,11 @@ public final class PostgresUrl {
     private static final Pattern PASSWORD_PARAMETER = Pattern.compile("(?:^|&)((?:ssl)?password)=([^&]*)");
     /** After a wrong separator, the server would quote it as part of a database or user name. */
     private static final Pattern MISPLACED_PASSWORD = Pattern.compile("(?i)(password|pwd)\\s*[=:]");
+
+    private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.[0-9]{1,3}){3}|\\[::1\\]");
+
+    /** The classes of connection errors, insufficient resources and operator interventions, such as a shutdown. */
+    private static final Pattern UNAVAILABLE_STATES = Pattern.compile("08|53|57");
 
     /** The driver would look up the whole list of hosts in the password file, as if it were one host. */
     private final Map<String, String> urlsByHost = new LinkedHashMap<>();
@@ -43,7 +52,7 @@ public final class PostgresUrl {
         for (String host : Objects.requireNonNullElse(parts.group(1), "").split(",", -1)) {
             String hostUrl = "jdbc:postgresql:" + (host.isEmpty() ? "" : "//" + host + "/") + path;
             checkSyntax(new Driver().acceptsURL(hostUrl));
-            urlsByHost.put(host, hostUrl);
+            urlsByHost.put(host, addSslMode(hostUrl));
         }
         properties.setProperty("ApplicationName", "nauset-gateway");
         properties.setProperty("targetServerType", "primary");
@@ -55,16 +64,36 @@ public final class PostgresUrl {
         properties.setProperty("logServerErrorDetail", "false");
     }
 
+    /** Whether the server may accept a later attempt without a change of the configuration. */
+    static boolean isUnavailable(SQLException exception) {
+        String state = String.valueOf(exception.getSQLState());
+        return exception instanceof SQLTransientException
+                || (UNAVAILABLE_STATES.matcher(state).lookingAt()
+                        && !state.equals(PSQLState.CONNECTION_REJECTED.getState()));
+    }
+
     Connection connectToPrimary() throws SQLException {
         List<String> messages = new ArrayList<>();
+        boolean isUnavailable = false;
         for (Map.Entry<String, String> entry : urlsByHost.entrySet()) {
             try {
                 return Objects.requireNonNull(new Driver().connect(entry.getValue(), properties));
             } catch (SQLException exception) {
                 messages.add("host=" + entry.getKey() + ": " + exception.getMessage());
+                isUnavailable |= isUnavailable(exception);
             }
         }
-        throw new SQLException(String.join("; ", messages));
+        String message = String.join("; ", messages);
+        throw isUnavailable ? new SQLTransientConnectionException(message) : new SQLException(message);
+    }
+
+    /** The gateway signs the pending rows that it reads. By default, the driver would accept any server, also without TLS. */
+    private static String addSslMode(String hostUrl) {
+        Properties parameters = Objects.requireNonNull(Driver.parseURL(hostUrl, null));
+        boolean isLoopback = LOOPBACK_HOST
+                .matcher(PGProperty.PG_HOST.getOrDefault(parameters))
+                .matches();
+        return isLoopback || PGProperty.SSL_MODE.isPresent(parameters) ? hostUrl : hostUrl + "&sslmode=verify-full";
     }
 
     @SuppressWarnings("UnusedException") // Its message quotes the password.

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -80,7 +81,7 @@ public final class SqlRowStore implements RowStore {
             throw database.isCorruption(exception)
                     ? checker.recordDamage(
                             message + "; if that persists, restore a backup or begin with an empty journal")
-                    : new JournalException(message, exception);
+                    : new JournalException(message, exception, database.isUnavailable(exception));
         }
     }
 
@@ -166,8 +167,11 @@ public final class SqlRowStore implements RowStore {
         // A damaged table may have a key twice.
         Map<Bytes, StoredRow> batch = new HashMap<>();
         runSql(() -> {
+            if (table == Table.OUTCOMES) {
+                database.dropDamagedObject("INDEX", SqlSchema.TIME_INDEX);
+            }
             SqlSchema.createTable(statements, table, copyName);
-            scanTable(table, result -> {
+            scanReadableRows(table, result -> {
                 StoredRow row = readRow(result);
                 if (filter.test(row)) {
                     batch.put(row.key(), row);
@@ -178,7 +182,7 @@ public final class SqlRowStore implements RowStore {
                 }
             });
             writeRows(table, copyName, batch.values());
-            statements.updateRows("DROP TABLE " + table.sqlName);
+            database.dropDamagedObject("TABLE", table.sqlName);
             return statements.updateRows("ALTER TABLE " + copyName + " RENAME TO " + table.sqlName);
         });
     }
@@ -242,6 +246,27 @@ public final class SqlRowStore implements RowStore {
 
     private static JournalException createGenerationError() {
         return new JournalException("another instance has taken the journal, or a restore has replaced it");
+    }
+
+    /** An unreadable page fails the transaction. The receipts replace lost outcomes, so the next repair stops before that page. */
+    private void scanReadableRows(Table table, StatementCache.RowHandler handler) throws SQLException {
+        if (table != Table.OUTCOMES) {
+            scanTable(table, handler);
+            return;
+        }
+        AtomicLong rowCount = new AtomicLong();
+        try {
+            statements.scanRows(
+                    formatSelect(table) + " LIMIT " + checker.getReadableOutcomeCount(), MAX_OUTCOME_BYTES, row -> {
+                        rowCount.incrementAndGet();
+                        handler.handleRow(row);
+                    });
+        } catch (SQLException exception) {
+            if (database.isCorruption(exception)) {
+                checker.recordReadableOutcomeCount(rowCount.get());
+            }
+            throw exception;
+        }
     }
 
     private long scanTable(Table table, StatementCache.RowHandler handler) throws SQLException {

@@ -19,6 +19,8 @@ public final class SqlSchema {
     /** Format 4 has the tables of this format, and appends fields to their content. */
     public static final int FIRST_CHECKED_FORMAT_VERSION = 3;
 
+    static final String TIME_INDEX = "nauset_key_outcomes_by_time";
+
     private static final String HEADER_TABLE = "nauset_gateway";
     /** Formats 1 and 2 have it. */
     private static final String OLD_OUTCOME_TABLE = "nauset_outcomes";
@@ -108,9 +110,8 @@ public final class SqlSchema {
         statements.updateRows("CREATE TABLE " + name + " (key_digest BYTEA NOT NULL PRIMARY KEY, " + table.sortColumn
                 + " BIGINT NOT NULL, content BYTEA NOT NULL, checksum INTEGER NOT NULL)");
         if (table == Table.OUTCOMES) {
-            statements.updateRows("DROP INDEX IF EXISTS nauset_key_outcomes_by_time");
-            statements.updateRows(
-                    "CREATE INDEX nauset_key_outcomes_by_time ON " + name + " (decided_millis, key_digest)");
+
+            statements.updateRows("CREATE INDEX " + TIME_INDEX + " ON " + name + " (decided_millis, key_digest)");
         }
     }
 
@@ -123,6 +124,13 @@ public final class SqlSchema {
         if (formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException(
                     "the journal has format_version=" + formatVersion + "; expected at most " + FORMAT_VERSION);
+        }
+        if (formatVersion >= FIRST_CHECKED_FORMAT_VERSION
+                && new IntegrityChecker(identity)
+                                .removeChecksum(StatementCache.readBytes(row, row.findColumn("content")))
+                        != null) {
+            // The checksum covers the identity, so any difference in the other columns is damage.
+            return formatVersion;
         }
         if (!identity.formatOwner().equals(row.getString("owner"))) {
             throw new IllegalStateException(

@@ -38,6 +38,7 @@ public final class SqliteDatabase implements Database {
     private @Nullable FileChannel jvmLockChannel;
     private @Nullable FileChannel lockChannel;
     private @Nullable SqliteCheckpointer checkpointer;
+    private boolean hasDroppedPages;
 
     public SqliteDatabase(Path file) throws SQLException {
         this.file = file;
@@ -51,6 +52,8 @@ public final class SqliteDatabase implements Database {
         config.enableFullSync(true);
         config.setCacheSize(-CACHE_KIBIBYTES);
         config.setGetGeneratedKeys(false);
+        // A removed payload would otherwise stay in the free space of the file.
+        config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true");
         return config.createConnection("jdbc:sqlite:" + file.toUri());
     }
 
@@ -75,6 +78,35 @@ public final class SqliteDatabase implements Database {
     @Override
     public boolean isDuplicateKey(SQLException exception) {
         return exception.getErrorCode() == SQLiteErrorCode.SQLITE_CONSTRAINT.code;
+    }
+
+    @Override
+    public boolean isUnavailable(SQLException exception) {
+        return false;
+    }
+
+    /** DROP would read every page to free it. */
+    @Override
+    public void dropDamagedObject(String kind, String name) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA writable_schema = ON");
+            statement.execute("DELETE FROM sqlite_master WHERE '" + name + "' IN (name, tbl_name)");
+            statement.execute("PRAGMA writable_schema = RESET");
+        }
+        hasDroppedPages = true;
+    }
+
+    /** VACUUM copies only the pages that an object has. */
+    @Override
+    public void reclaimDroppedPages() throws SQLException {
+        if (hasDroppedPages) {
+            hasDroppedPages = false;
+            connection.setAutoCommit(true);
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("VACUUM");
+            }
+            connection.setAutoCommit(false);
+        }
     }
 
     @Override

@@ -162,6 +162,15 @@ class SqlJournalTest {
         assertTruthful(retakeJournal(port), outcomes, pendingRows);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"owner", "secret_id"})
+    void damagedIdentityColumnOfIntactCountersIsIgnored(String column) throws Exception {
+        fillJournal(port, outcomes, pendingRows);
+        databases.executeSql("a", "UPDATE nauset_gateway SET " + column + " = 'damaged'");
+
+        assertThat(retakeJournal(port).getState()).isEqualTo(STATE);
+    }
+
     @Test
     void newKeysRarelyNeedAQuery() throws Exception {
         HeldJournal journal = fillJournal(port, List.of(), List.of());

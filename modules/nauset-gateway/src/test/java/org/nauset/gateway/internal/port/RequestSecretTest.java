@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -36,7 +37,7 @@ class RequestSecretTest {
     }
 
     @Test
-    void secretIsConfiguredOrDerivedFromTheSeedOrElseTheClientId() throws GeneralSecurityException {
+    void secretIsConfiguredOrDerivedFromTheSeed() throws GeneralSecurityException {
         byte[] seed = new byte[32];
         Credentials seeded = Credentials.create(CallerRole.GATEWAY, 0, seed);
         Credentials external = Credentials.create(CallerRole.GATEWAY, 0, seeded.getKey());
@@ -51,8 +52,7 @@ class RequestSecretTest {
         assertThat(seeded.withRequestSecret(SECRET).deriveRequestSecret(CLUSTER_ID))
                 .isEqualTo(SECRET);
         assertThat(seeded.deriveRequestSecret(CLUSTER_ID)).isEqualTo(expected);
-        assertThat(external.deriveRequestSecret(CLUSTER_ID))
-                .isEqualTo(seeded.getClientId().toBytes().toByteArray());
+        assertThatThrownBy(() -> external.deriveRequestSecret(CLUSTER_ID)).hasMessageContaining("withRequestSecret");
     }
 
     private static byte[] computeHmac(byte[] key, byte[] input) throws GeneralSecurityException {

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -360,6 +362,18 @@ class GatewayStateMachineTest extends ScriptedFixture {
         assertFailure(first.submit("b", "pay"), AmbiguousKeyException.class);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FIND", "CANCEL"})
+    void outdatedInstanceDeniesNoKeyThatItsSuccessorHasPaid(Request.Kind kind) {
+        first.openSession();
+        assertError(first.sendRequest(kind, "a", ""), ErrorCode.NOT_FOUND);
+        ScriptedInstance successor = createInstance(database.createCopy());
+        successor.openSession();
+        payKey(successor, "a", "pay");
+
+        assertError(first.sendRequest(kind, "a", ""), ErrorCode.UNAVAILABLE);
+    }
+
     @Test
     void replacedInstanceBecomesAStandby() {
         first.openSession();
@@ -475,6 +489,19 @@ class GatewayStateMachineTest extends ScriptedFixture {
 
         assertThat(getOutcome(first.submit("a", "pay")).receipt()).isEqualTo(receipt);
         assertThat(first.sentRows).isEmpty();
+    }
+
+    /** The original has paid "a" under number 0, and the copy gives it number 1. See journal/bugs/memory-snapshot-pays-twice.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void resumedSnapshotWhoseClocksContinueSignsNoPaidKeyUnderAnOpenNumber() {
+        first.openSession();
+        ledger.orderRow(ScriptedInstance.createRow("a", "pay", 0));
+
+        first.submit("b", "pay");
+        first.submit("a", "pay");
+
+        assertThat(first.sentRows).doesNotContain(ScriptedInstance.createRow("a", "pay", 1));
     }
 
     @Test

@@ -110,4 +110,19 @@ class PrunedRangeTest extends ScriptedFixture {
 
         assertThat(first.submit("new", "pay").isCompletedExceptionally()).isEqualTo(!hasStartedWithSessions);
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void idleGatewayRefusesKeysForOneRetentionAfterTheOldestRetainedBlock(long excessMillis) {
+        ScriptedInstance lost = createInstance(new MemoryDatabase());
+        lost.openSession();
+        payKey(lost, "pruned", "pay");
+        ledger.prunedEndMillis = ledger.nowMillis;
+        ledger.nowMillis += RETENTION_MILLIS + excessMillis;
+
+        first.skipReceipts();
+        first.openSession();
+
+        assertThat(first.submit("new", "pay").isCompletedExceptionally()).isEqualTo(excessMillis == 0);
+    }
 }

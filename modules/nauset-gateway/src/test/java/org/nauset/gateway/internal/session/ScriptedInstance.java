@@ -114,7 +114,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
         runStep();
         nextOrdinal = endOrdinal;
         ledger.firstRetainedOrdinal = endOrdinal;
-        runStep(new ClusterEvent.ReceiptsPruned(false));
+        runStep(new ClusterEvent.ReceiptsPruned(false, ledger.prunedEndMillis));
     }
 
     CompletableFuture<DurableSubmission> submit(String key, String payload) {
@@ -141,6 +141,11 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     @Override
     public CompletableFuture<Boolean> confirmCommittee() {
         return confirmation == null ? CompletableFuture.completedFuture(!isIsolated) : confirmation;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
+        return CompletableFuture.completedFuture(!isIsolated && ledger.sessionId.number() <= sessionNumber);
     }
 
     @Override

@@ -36,6 +36,7 @@ final class ScriptedLedger {
     SessionId sessionId = SessionId.NONE;
     long nowMillis = START_MILLIS;
     int firstRetainedOrdinal;
+    long prunedEndMillis = Long.MAX_VALUE;
     /** Null until the first block. */
     @Nullable
     BlockHeader header;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
@@ -45,5 +46,16 @@ class PostgresUrlTest {
             handler.close();
         }
         assertThat(log.toString(StandardCharsets.UTF_8)).doesNotContain("s3cret");
+    }
+
+    /** The test server has no TLS. The name 127.1 reaches it, but is not among the recognized loopback names. */
+    @ParameterizedTest
+    @ValueSource(strings = {"127.1:PORT/postgres?user=nauset", "127.0.0.1:PORT/postgres?user=nauset&host=127.1"})
+    void otherHostThanLoopbackNeedsACertificateUnlessTheUrlHasAnSslMode(String location) throws SQLException {
+        String url = "jdbc:postgresql://" + location.replace("PORT", String.valueOf(PostgresServer.INSTANCE.getPort()));
+
+        assertThatThrownBy(() -> new PostgresUrl(url).connectToPrimary().close())
+                .hasMessageContaining("does not support SSL");
+        new PostgresUrl(url + "&sslmode=disable").connectToPrimary().close();
     }
 }

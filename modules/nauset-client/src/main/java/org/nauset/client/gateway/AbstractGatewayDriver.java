@@ -42,7 +42,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     private volatile Runnable shutdownHandlerRemoval = () -> {};
     private volatile long nextFlushMillis;
     private volatile RouterStatistics routerStatistics;
-    private boolean hasAuthenticated;
     private long timerMillis = Long.MAX_VALUE;
 
     AbstractGatewayDriver(GatewayPorts ports, GatewaySettings settings, long streamOrdinal) {
@@ -113,7 +112,6 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     @Override
     public void handleStatus(int validatorIndex, @Nullable GatewayStatus status) {
-        hasAuthenticated = true;
         errors.recordAuthentication(validatorIndex);
     }
 
@@ -124,10 +122,8 @@ abstract class AbstractGatewayDriver implements Router.Listener {
 
     @Override
     public final void handleLinkFailure(int validatorIndex, ClientException error) {
-        // Once the genesis file and the key have worked, the cause is on the network path and may pass.
         // The router decides PRUNED.
-        boolean isTransient =
-                error.getCode() == ErrorCode.PRUNED || (error.getCode() == ErrorCode.BAD_SIGNATURE && hasAuthenticated);
+        boolean isTransient = error.getCode() == ErrorCode.PRUNED;
         errors.addError(
                 validatorIndex, isTransient ? new ClientException(ErrorCode.UNAVAILABLE, error.toString()) : error);
         ClientException conclusive = errors.findConclusiveError();

@@ -1,5 +1,6 @@
 package org.nauset.http.reader;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,12 @@ import org.nauset.http.server.HttpRefusalException;
  * one, and the others become idle. Thread-safe.
  */
 final class FeedPool implements AutoCloseable {
+    /**
+     * For all idle feeds but the last used one. Each holds one of the key's 32 connections to a validator, for which a request at
+     * another instance may be waiting. With that request's next attempt, this is below the progress timeout.
+     */
+    private static final Duration SURPLUS_IDLE_TIMEOUT = Duration.ofSeconds(3);
+
     private static final class Slot {
         final Feed feed;
         int requestCount;
@@ -58,12 +65,17 @@ final class FeedPool implements AutoCloseable {
         }
     }
 
-    synchronized void closeIdleFeeds() {
-        long nowNanos = System.nanoTime();
-        slots.stream()
-                .filter(slot -> slot.requestCount == 0
-                        && nowNanos - slot.releaseNanos >= limits.idleTimeout().toNanos())
-                .forEach(slot -> slot.feed.close());
+    synchronized void closeIdleFeeds(long nowNanos) {
+        long timeoutNanos = limits.idleTimeout().toNanos();
+        for (Slot slot : slots.stream()
+                .filter(slot -> slot.requestCount == 0)
+                .sorted(Comparator.comparingLong(slot -> nowNanos - slot.releaseNanos))
+                .toList()) {
+            if (nowNanos - slot.releaseNanos >= timeoutNanos) {
+                slot.feed.close();
+            }
+            timeoutNanos = Math.min(timeoutNanos, SURPLUS_IDLE_TIMEOUT.toNanos());
+        }
         slots.removeIf(slot -> slot.feed.isClosed());
     }
 

@@ -154,7 +154,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
     }
 
     private void runMaintenance() {
-        pools.forEach(FeedPool::closeIdleFeeds);
+        pools.forEach(pool -> pool.closeIdleFeeds(System.nanoTime()));
         BlockHeader header = watcher.getVerifiedHeader();
         Progress previous = progress;
         if (header != null

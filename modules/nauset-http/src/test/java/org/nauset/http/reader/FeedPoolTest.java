@@ -182,11 +182,26 @@ class FeedPoolTest {
     }
 
     @Test
+    void onlyTheLastUsedStreamStaysOpenForLong() throws Exception {
+        pool = createPool(new FeedLimits(8, TIMEOUT, TIMEOUT, TIMEOUT, Duration.ofHours(1)));
+        streams.endCursor = 3;
+        for (long cursor = 2; cursor >= 0; cursor--) {
+            readPage(cursor, 1);
+        }
+
+        pool.closeIdleFeeds(System.nanoTime() + Duration.ofSeconds(3).toNanos());
+
+        assertThat(pool.getFeedCount()).isOne();
+        readPage(0, 1);
+        assertThat(pool.getOpenedCount()).isEqualTo(3);
+    }
+
+    @Test
     void failureOfTheProcessIsReportedAndTheNextRequestOpensAStream() throws Exception {
         streams.thrownError = new IllegalStateException("broken");
         assertThat(readRefusal(0)).contains("broken");
         waitUntil("the stream is closed", TIMEOUT, () -> {
-            pool.closeIdleFeeds();
+            pool.closeIdleFeeds(System.nanoTime());
             return streams.openCount.get() == 0;
         });
 
@@ -201,12 +216,12 @@ class FeedPoolTest {
         pool = createPool(new FeedLimits(1, Duration.ofMillis(20), TIMEOUT, TIMEOUT, Duration.ZERO));
         Future<Page> page = startLongPoll(1_000_000);
         waitUntil("the stream is open", TIMEOUT, () -> pool.getFeedCount() == 1);
-        pool.closeIdleFeeds();
+        pool.closeIdleFeeds(System.nanoTime());
 
         assertThatThrownBy(() -> readPage(0, 1)).hasMessageContaining("all stream_count=1 streams");
         streams.endCursor = 1_000_001;
         assertThat(listCursors(page.get())).containsExactly(1_000_000L);
-        pool.closeIdleFeeds();
+        pool.closeIdleFeeds(System.nanoTime());
         assertThat(pool.getFeedCount()).isZero();
     }
 

@@ -228,8 +228,7 @@ public final class QuorumQuery<R, T> {
             return provenResult;
         }
         ClientException refusal = errors.findConclusiveError();
-        // Validators may have replaced their keys in an epoch that only the last one to answer reveals.
-        if (refusal != null && (refusal.getCode() != ErrorCode.BAD_SIGNATURE || hasAskedAll())) {
+        if (refusal != null) {
             return new QueryResult.Unavailable<>(refusal);
         }
         if (hasPrunedQuorum()) {

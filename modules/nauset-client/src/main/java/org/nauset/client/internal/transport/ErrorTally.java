@@ -19,12 +19,14 @@ public final class ErrorTally {
     /** Enough to ask all validators in turn twice, if each of f liars takes 14 s. */
     private static final long ERROR_LIFETIME_MILLIS_PER_VALIDATOR = 10_000;
 
-    private record Failure(ClientException error, long timeMillis) {}
+    private record Failure(ClientException error, long timeMillis, int epoch) {}
 
     private final Supplier<Committee> committee;
     private final LongSupplier clockMillis;
     private final Map<Integer, Failure> failures = new LinkedHashMap<>();
     private final Map<Integer, ClientException> errors = Maps.transformValues(failures, Failure::error);
+
+    private boolean hasAuthenticated;
 
     public ErrorTally(Supplier<Committee> committee) {
         this(committee, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
@@ -41,7 +43,8 @@ public final class ErrorTally {
                 MIN_ERROR_LIFETIME_MILLIS,
                 ERROR_LIFETIME_MILLIS_PER_VALIDATOR * committee.get().getValidatorCount());
         failures.values().removeIf(failure -> nowMillis - failure.timeMillis() > lifetimeMillis);
-        failures.put(validatorIndex, new Failure(error, nowMillis));
+        failures.put(
+                validatorIndex, new Failure(error, nowMillis, committee.get().epoch()));
     }
 
     /** The validator has served a request. */
@@ -51,6 +54,7 @@ public final class ErrorTally {
 
     /** The validator has accepted the key, as one with a new disk does once it has caught up. */
     public void recordAuthentication(int validatorIndex) {
+        hasAuthenticated = true;
         ClientException error = errors.get(validatorIndex);
         if (error != null && error.getCode() == ErrorCode.NOT_ENROLLED) {
             failures.remove(validatorIndex);
@@ -68,11 +72,25 @@ public final class ErrorTally {
     public @Nullable ClientException findConclusiveError() {
         Committee current = committee.get();
         return streamErrors()
-                .filter(error -> error.getCode() == ErrorCode.NOT_ENROLLED
-                        ? countErrors(error.getCode()) >= current.getQuorumSize()
-                        : !error.isRetryable() && countErrors(error.getCode()) > current.getFaultBound())
+                .filter(error -> switch (error.getCode()) {
+                    case NOT_ENROLLED -> countErrors(error.getCode()) >= current.getQuorumSize();
+                    case BAD_SIGNATURE -> countErrors(error.getCode()) > current.getFaultBound() && isGenesisInDoubt();
+                    default -> !error.isRetryable() && countErrors(error.getCode()) > current.getFaultBound();
+                })
                 .findFirst()
                 .orElse(null);
+    }
+
+    /**
+     * Validators may have replaced their keys in an epoch that only the last one to answer reveals. Once one has accepted this
+     * client, the genesis file is right, and a rejected certificate is a new host's or a proxy's, which may pass.
+     */
+    private boolean isGenesisInDoubt() {
+        Committee current = committee.get();
+        return !hasAuthenticated
+                && current.listRecipients().stream()
+                        .map(member -> failures.get(member.memberIndex()))
+                        .allMatch(failure -> failure != null && failure.epoch() == current.epoch());
     }
 
     private long countErrors(ErrorCode code) {

@@ -6,6 +6,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClientException;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.protocol.grpc.ErrorCode;
 
@@ -13,8 +15,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 class ErrorTallyTest {
     private long nowMillis;
 
-    private final ErrorTally errors = new ErrorTally(
-            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis()::createCommittee, () -> nowMillis);
+    private Committee committee =
+            DealtCluster.dealLocalCluster(7, 1, new Random(1)).genesis().createCommittee();
+    private final ErrorTally errors = new ErrorTally(() -> committee, () -> nowMillis);
 
     @Test
     void concludesNothingFromOneDiskReplacementPerHour() {
@@ -33,6 +36,29 @@ class ErrorTallyTest {
 
         addErrors(ErrorCode.NOT_ENROLLED, 4);
         assertThat(errors.findConclusiveError()).hasMessageStartingWith("NOT_ENROLLED");
+    }
+
+    @Test
+    void concludesBadSignatureOnlyAfterEveryValidatorHasFailed() {
+        addErrors(ErrorCode.BAD_SIGNATURE, 0, 1, 2, 3, 4, 5);
+        assertThat(errors.findConclusiveError()).isNull();
+        addErrors(ErrorCode.UNAVAILABLE, 6);
+        assertThat(errors.findConclusiveError()).hasMessageStartingWith("BAD_SIGNATURE");
+    }
+
+    @Test
+    void concludesNoBadSignatureAfterAValidatorHasAcceptedTheClient() {
+        errors.recordAuthentication(6);
+        addErrors(ErrorCode.BAD_SIGNATURE, 0, 1, 2, 3, 4, 5, 6);
+        assertThat(errors.findConclusiveError()).isNull();
+    }
+
+    @Test
+    void concludesNoBadSignatureFromTheKeysOfAnEarlierEpoch() {
+        addErrors(ErrorCode.BAD_SIGNATURE, 0, 1, 2, 3, 4, 5);
+        committee = new ProposalBuilder(committee, 0).build().committee();
+        addErrors(ErrorCode.UNAVAILABLE, 6);
+        assertThat(errors.findConclusiveError()).isNull();
     }
 
     private void addErrors(ErrorCode code, int... validatorIndexes) {

@@ -16,3 +16,15 @@ has collected: one for a replaced validator key allows only `GetEpochs` (`EpochA
 
 An expiry would not remove the exposure, and would break two promises. Clients of both releases send tokens without a time, and must keep
 working, so validators would have to accept those. Certificates with an expiry would make connectivity, and so ordering, depend on clocks.
+
+## Revocation without a clock
+
+This was examined by reading, and not built. A verifier can reject the old certificate only if it has learned of the rotation, and a thief on its path will not tell it.
+
+| Source of that knowledge | Obstacle |
+|---|---|
+| The order, as a record or in the epoch proof | It changes what validators derive, so it needs a protocol version. Replacing the validator key already does this, with q approvals |
+| A generation in the endorsement, of which each verifier keeps the highest | It protects no client that starts after the theft, or never reaches the true validator. The two sites of a standby pair have separate certificates under one validator key, so a failback or a restored host would be locked out |
+| That generation, relayed by other validators | It would work, since an endorsement proves itself. But each new client would have to ask f + 1 validators before its first payload, in both libraries and for peers, and the lock-out remains |
+
+So a fix without clocks or a protocol version is possible in principle, by the last row, and the bug is open. `EpochAccessTest.rejectsACertificateThatARotationHasReplaced` is expected to fail.

@@ -1,6 +1,7 @@
 package org.nauset.validator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.validator.api.AccessControlTest.requestStatus;
 import static org.nauset.validator.api.ApiFixture.READER;
 import static org.nauset.validator.api.ApiFixture.getGateway;
@@ -10,9 +11,12 @@ import static org.nauset.validator.api.ApiFixture.waitUntil;
 
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.AuthenticationToken;
@@ -23,6 +27,7 @@ import org.nauset.protocol.api.TokenAudience;
 import org.nauset.protocol.control.CancelRecord;
 import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.control.Signatures;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Member;
@@ -32,6 +37,8 @@ import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
 import org.nauset.protocol.grpc.SubmitApprovalsRequest;
 import org.nauset.protocol.grpc.ValidatorStatus;
 import org.nauset.protocol.grpc.WatchReceiptsRequest;
+import org.nauset.protocol.tls.TlsIdentity;
+import org.nauset.protocol.tls.ValidatorTrustManager;
 
 final class EpochAccessTest {
     private static final List<Member> MEMBERS =
@@ -162,6 +169,36 @@ final class EpochAccessTest {
                         .waitForError()
                         .getMessage())
                 .contains("counter=7 is outdated");
+    }
+
+    /** It needs them to read its receipts; see journal/bugs/revoked-key-reads-epochs.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void hidesLaterCommitteesFromARevokedGateway() throws Exception {
+        fixture.revokeClient(getGateway(1));
+        fixture.startEpoch(change -> change);
+
+        assertThat(countProofs(fixture.connectAs(getGateway(1)))).isZero();
+    }
+
+    /** See journal/bugs/k26-stolen-tls-key.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rejectsACertificateThatARotationHasReplaced() throws Exception {
+        SigningKey validatorKey = Ed25519Keys.createSigningKey(
+                ApiFixture.CLUSTER.memberSecrets().getFirst().validatorSeed().toByteArray());
+        X509Certificate[] replaced = {
+            TlsIdentity.generate(ApiFixture.SIGNING_CONTEXT, 0, validatorKey).getCertificate()
+        };
+        X509Certificate[] current = {
+            TlsIdentity.generate(ApiFixture.SIGNING_CONTEXT, 0, validatorKey).getCertificate()
+        };
+        ValidatorTrustManager trustManager = ValidatorTrustManager.createForValidator(
+                ApiFixture.SIGNING_CONTEXT, 0, MEMBERS.getFirst().validatorPublicKey());
+        trustManager.checkServerTrusted(current, "UNKNOWN");
+
+        assertThatThrownBy(() -> trustManager.checkServerTrusted(replaced, "UNKNOWN"))
+                .isInstanceOf(CertificateException.class);
     }
 
     @Test

@@ -14,12 +14,14 @@ import type { Receipt } from "../wire/receipt.js";
 import {
   type Instruction,
   type NumberedInstruction,
+  type OpenInstruction,
   type Outcome,
-  type OutcomeStatus,
-  decideStatus,
+  createUnknownOutcomeError,
+  listDecisions,
 } from "./instruction.js";
 import { Outbox, computeCost } from "./outbox.js";
 import { InstructionPreparer } from "./preparer.js";
+import { RecordRecovery } from "./record-recovery.js";
 import { decodeRecord, encodeRecord } from "./record.js";
 import { copyInstruction } from "./request.js";
 import { SequenceAllocator } from "./sequences.js";
@@ -50,19 +52,17 @@ export interface GatewayStatistics {
   linkCount: number;
 }
 
-interface OpenInstruction {
-  instruction: NumberedInstruction;
+interface AcceptedInstruction extends OpenInstruction {
   arrivalMillis: number;
-  resolve(outcome: Outcome): void;
-  reject(error: ClientError): void;
 }
 
 export class Gateway {
   /** The outcome of each element of the option records. */
   readonly resumedOutcomes: Promise<Outcome>[];
   private readonly scope = createScope();
+  private readonly recoveryScope = createScope();
   private readonly capacityNotifier = new Notifier();
-  private readonly openInstructions = new Map<bigint, OpenInstruction>();
+  private readonly openInstructions = new Map<bigint, AcceptedInstruction>();
   private readonly sequences: SequenceAllocator | undefined;
   private readonly preparer: InstructionPreparer;
   private readonly outbox: Outbox;
@@ -91,6 +91,7 @@ export class Gateway {
     const client = {
       handleReceipts: (receipts: Receipt[]) => this.applyReceipts(receipts),
       handleProvenError: (error: ClientError) => this.terminate(error),
+      trySkipPrunedReceipts: () => this.trySkipPrunedReceipts(),
       describeAccepted: () => this.describeAccepted(),
     };
     this.router = new Router(cluster, this.outbox, fromOrdinal, client, signal);
@@ -287,45 +288,57 @@ export class Gateway {
   private applyReceipts(receipts: Receipt[]): void {
     this.preparer.directoryCache.observeHeader(receipts[0]!.header);
     for (const receipt of receipts) {
+      for (const [{ instruction, resolve }, status] of listDecisions(this.openInstructions, receipt)) {
+        this.removeInstruction(instruction);
+        resolve({ status, sequence: instruction.sequence, receipt });
+      }
       if (usesGatewaySequence(receipt.kind)) {
         this.sequences?.markTaken(receipt.sequence);
-        const open = this.openInstructions.get(receipt.sequence);
-        if (open !== undefined) {
-          this.completeInstruction(open, decideStatus(open.instruction, receipt), receipt);
-        }
       } else if (receipt.kind === EntryKind.OPEN_SESSION) {
-        const { firstSequence } = receipt.attributes.session!;
-        this.sequences?.markTakenBelow(firstSequence);
-        this.openInstructions.forEach(
-          (open, sequence) => sequence < firstSequence && this.completeInstruction(open, "conflict", receipt),
-        );
+        this.sequences?.markTakenBelow(receipt.attributes.session!.firstSequence);
       } else if (receipt.kind === EntryKind.REVOCATION) {
-        this.openInstructions.forEach((open) => this.completeInstruction(open, "revoked", receipt));
         this.terminate(createRevokedError(new RevokedError(receipt, [])));
       }
     }
   }
 
-  private completeInstruction(
-    { instruction, resolve }: OpenInstruction,
-    status: OutcomeStatus,
-    receipt: Receipt,
-  ): void {
+  /** Only a resumed record with a closed number can need a receipt from before the cursor. */
+  private trySkipPrunedReceipts(): boolean {
+    const { cursor } = this;
+    if (cursor !== undefined && this.router.receiptStreams.nextOrdinal >= cursor.provenOrdinal) {
+      return false;
+    }
+    const closed = [...this.openInstructions.values()].filter(
+      ({ instruction }) =>
+        cursor === undefined ||
+        (instruction.minOrdinal < cursor.provenOrdinal && cursor.isClosed(instruction.sequence)),
+    );
+    closed.forEach(({ instruction }) => this.removeInstruction(instruction));
+    void new RecordRecovery(this.cluster, this.recoveryScope, closed).recoverRecords();
+    if (cursor === undefined) {
+      this.terminate(createRevokedError(undefined));
+    } else {
+      this.router.receiptStreams.skipTo(cursor.provenOrdinal);
+      this.router.handleChange();
+    }
+    return true;
+  }
+
+  private removeInstruction(instruction: NumberedInstruction): void {
     this.openInstructions.delete(instruction.sequence);
     const completedEnvelope = this.outbox.removeInstruction(instruction);
     if (completedEnvelope !== undefined) {
       this.router.completeEnvelope(completedEnvelope);
     }
-    resolve({ status, sequence: instruction.sequence, receipt });
   }
 
   private terminate(cause: ClientError): void {
     this.scope.abort(cause);
-    this.openInstructions.forEach(({ reject }, sequence) =>
-      reject(
-        new ClientError("OUTCOME_UNKNOWN", `sequence=${sequence} may be or become final; ${cause.message}`, { cause }),
-      ),
-    );
+    // A revoked key can still read its receipts.
+    if (cause.code !== "REVOKED") {
+      this.recoveryScope.abort(cause);
+    }
+    this.openInstructions.forEach(({ reject }, sequence) => reject(createUnknownOutcomeError(sequence, cause)));
     this.openInstructions.clear();
   }
 }

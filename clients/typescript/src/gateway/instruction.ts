@@ -1,7 +1,8 @@
 /** What an application submits, and what it gets back. */
+import { ClientError } from "../errors.js";
 import { decodeAttributes } from "../wire/attributes.js";
 import { computeHash } from "../wire/encoding.js";
-import { EntryKind } from "../wire/entry.js";
+import { EntryKind, usesGatewaySequence } from "../wire/entry.js";
 import type { EncodedInstruction } from "../wire/envelope.js";
 import type { Receipt } from "../wire/receipt.js";
 
@@ -41,10 +42,40 @@ export interface NumberedInstruction extends PreparedInstruction {
   minOrdinal: bigint;
 }
 
+export interface OpenInstruction {
+  instruction: NumberedInstruction;
+  resolve(outcome: Outcome): void;
+  reject(error: ClientError): void;
+}
+
 const EXPIRY_PAYLOAD_DIGEST = computeHash("payload", Buffer.from("expired"));
 
+export function createUnknownOutcomeError(sequence: bigint, cause: ClientError): ClientError {
+  return new ClientError("OUTCOME_UNKNOWN", `sequence=${sequence} may be or become final; ${cause.message}`, { cause });
+}
+
+/**
+ * Returns the instructions that receipt decides. A session or the revocation decides only one that no earlier receipt has.
+ *
+ * @param openInstructions by sequence number
+ */
+export function listDecisions<Open extends OpenInstruction>(
+  openInstructions: Map<bigint, Open>,
+  receipt: Receipt,
+): [Open, OutcomeStatus][] {
+  if (usesGatewaySequence(receipt.kind)) {
+    const open = openInstructions.get(receipt.sequence);
+    return open === undefined ? [] : [[open, decideStatus(open.instruction, receipt)]];
+  } else if (receipt.kind === EntryKind.OPEN_SESSION) {
+    return [...openInstructions.values()]
+      .filter(({ instruction }) => instruction.sequence < receipt.attributes.session!.firstSequence)
+      .map((open) => [open, "conflict"]);
+  }
+  return receipt.kind === EntryKind.REVOCATION ? [...openInstructions.values()].map((open) => [open, "revoked"]) : [];
+}
+
 /** @param receipt of the entry that has used the instruction's sequence number */
-export function decideStatus(instruction: NumberedInstruction, receipt: Receipt): OutcomeStatus {
+function decideStatus(instruction: NumberedInstruction, receipt: Receipt): OutcomeStatus {
   if (!receipt.attributes.requestDigest?.equals(instruction.requestDigest)) {
     return "conflict";
   }

@@ -2,6 +2,7 @@
 import { createScope } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
 import type { Link, LinkPool } from "../cluster/link-pool.js";
+import { getApiErrorCode } from "../transport/channel.js";
 import { type Receipt, verifyGatewayReceipts } from "../wire/receipt.js";
 
 /** Every stream delivers every receipt, so each further one multiplies the traffic. */
@@ -18,6 +19,7 @@ export class ReceiptStreams {
     private readonly pool: LinkPool,
     public nextOrdinal: bigint,
     private readonly handleReceipts: (receipts: Receipt[]) => void,
+    private readonly trySkipPrunedReceipts: () => boolean,
   ) {}
 
   listLinks(): Link[] {
@@ -38,6 +40,13 @@ export class ReceiptStreams {
         scope.abort();
       }
     }
+  }
+
+  /** Ends all streams, so that the next one starts at ordinal. */
+  skipTo(ordinal: bigint): void {
+    this.nextOrdinal = ordinal;
+    this.streams.forEach(({ scope }) => scope.abort());
+    this.streams.clear();
   }
 
   private async readStream(link: Link, scope: AbortController): Promise<void> {
@@ -64,7 +73,9 @@ export class ReceiptStreams {
     } catch (error) {
       if (this.streams.get(link)?.scope === scope) {
         this.streams.delete(link);
-        this.pool.failLink(link, error);
+        if (getApiErrorCode(error) !== "PRUNED" || !this.trySkipPrunedReceipts()) {
+          this.pool.failLink(link, error);
+        }
       }
     }
   }

@@ -26,6 +26,8 @@ const URGENT_OPEN_INTERVAL_MILLIS = 250;
 export interface RouterClient {
   handleReceipts(receipts: Receipt[]): void;
   handleProvenError(error: ClientError): void;
+  /** A validator reports the next ordinal as pruned. Returns true if the gateway no longer needs it. */
+  trySkipPrunedReceipts(): boolean;
   /** The instructions with a number and no outcome. */
   describeAccepted(): { count: number; oldestArrivalMillis: number; freeSequenceCount: number };
 }
@@ -59,8 +61,12 @@ export class Router implements RouteListener {
     };
     this.pool = new LinkPool(cluster, policy, signal);
     this.selector = new RouteSelector(cluster, this.pool);
-    this.receiptStreams = new ReceiptStreams(cluster, this.pool, fromOrdinal, (receipts) =>
-      this.handleReceipts(receipts),
+    this.receiptStreams = new ReceiptStreams(
+      cluster,
+      this.pool,
+      fromOrdinal,
+      (receipts) => this.handleReceipts(receipts),
+      () => client.trySkipPrunedReceipts(),
     );
     const { admission, load, receiptStreams, selector, sentEnvelopes, timeouts } = this;
     this.sender = new Sender(cluster, admission, outbox, sentEnvelopes, selector, load, timeouts, receiptStreams, () =>

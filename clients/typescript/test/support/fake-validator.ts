@@ -24,6 +24,8 @@ export interface Faults {
   isCensoring?: boolean;
   /** Knows no later block. */
   maxHeight?: number;
+  /** Retention has deleted the gateway's earlier receipts. */
+  firstRetainedOrdinal?: number;
   /** Answers unary calls, but its streams deliver nothing. */
   isWithholding?: boolean;
   /** The time that each message of a stream takes. */
@@ -148,7 +150,30 @@ export class FakeValidator {
       case "GetGatewayStatus":
         return this.computeGatewayStatus();
       case "GetReceipt":
-        throw createApiError("NOT_FOUND");
+        return this.findReceipt(request.sequence, memberIndex);
+    }
+  }
+
+  private findReceipt(sequence: string, memberIndex: number): object {
+    for (const block of this.ledger.blocks.slice(0, this.getHeight())) {
+      const entry = block.entries.find((other) => usesGatewaySequence(other.kind) && `${other.sequence}` === sequence);
+      if (entry !== undefined) {
+        this.checkRetention(entry.ordinal!);
+        const [batch] = this.computeStreamReply(
+          "WatchReceipts",
+          { fromOrdinal: entry.ordinal },
+          memberIndex,
+          block,
+        ) as any[];
+        return { checkpoint: batch.checkpoint, proofs: batch.proofs.slice(0, 1) };
+      }
+    }
+    throw createApiError("NOT_FOUND");
+  }
+
+  private checkRetention(ordinal: number | bigint): void {
+    if (ordinal < (this.faults.firstRetainedOrdinal ?? 0)) {
+      throw createApiError("PRUNED");
     }
   }
 
@@ -184,6 +209,9 @@ export class FakeValidator {
     signal: AbortSignal,
   ): AsyncGenerator<any> {
     await this.startCall(name, signal);
+    if (name === "WatchReceipts") {
+      this.checkRetention(Number(request.fromOrdinal));
+    }
     for (let height = 1; ; height++) {
       const canSend = () => height <= this.getHeight() && !this.faults.isFrozen && !this.faults.isWithholding;
       await this.ledger.notifier.waitUntil(canSend, signal);

@@ -1,7 +1,7 @@
 /** What a gateway reports, across restarts and beside other users of its key. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type Instruction, verifyReceipts } from "../../src/index.js";
+import { type Instruction, type Outcome, verifyReceipts } from "../../src/index.js";
 import { FakeCluster } from "../support/fake-cluster.js";
 import { flipBit } from "../support/fixtures.js";
 
@@ -123,6 +123,73 @@ test("learns the outcome of each record after its revocation", async (context) =
     (await cluster.waitForResult(Promise.all(gateway.resumedOutcomes))).map((outcome) => outcome.status),
     ["final", "revoked"],
   );
+});
+
+/** Both records have minOrdinal 0. The first has the ordinal 0, and the second the ordinal 1. */
+async function payTwoRecords(cluster: FakeCluster): Promise<Buffer[]> {
+  const records = await crashGateway(cluster);
+  const gateway = await cluster.openGateway({ records });
+  await cluster.waitForResult(Promise.all(gateway.resumedOutcomes));
+  gateway.close();
+  return records;
+}
+
+const describeOutcome = (outcome: Promise<Outcome>) =>
+  outcome.then(
+    ({ status }) => status,
+    (error) => `${error.code} ${error.cause.code}`,
+  );
+
+test("fails only the record whose receipt is pruned, also after its revocation", async (context) => {
+  for (const isRevoked of [false, true]) {
+    const cluster = new FakeCluster(context);
+    const records = await payTwoRecords(cluster);
+    if (isRevoked) {
+      cluster.ledger.revokeGateway();
+      cluster.addBlock();
+    }
+    cluster.setAllFaults({ firstRetainedOrdinal: 1 });
+    const gateway = await cluster.openGateway({ records });
+    assert.deepEqual(await cluster.waitForResult(Promise.all(gateway.resumedOutcomes.map(describeOutcome))), [
+      "OUTCOME_UNKNOWN PRUNED",
+      "final",
+    ]);
+    if (!isRevoked) {
+      assert.equal((await cluster.waitForResult(gateway.submit({ payload }))).status, "final");
+    }
+  }
+});
+
+test("decides other instructions while the only validator with a record's receipt is down", async (context) => {
+  const cluster = new FakeCluster(context);
+  const records = await payTwoRecords(cluster);
+  cluster.setAllFaults({ firstRetainedOrdinal: 1 });
+  cluster.validators[3]!.setFaults({ isDown: true });
+  const gateway = await cluster.openGateway({ records });
+  const [oldest, retained] = gateway.resumedOutcomes.map(describeOutcome);
+  const later = describeOutcome(gateway.submit({ payload }));
+  assert.deepEqual(await cluster.waitForResult(Promise.all([retained, later])), ["final", "final"]);
+  await cluster.clock.advanceTime(100_000);
+  cluster.validators[3]!.setFaults({});
+  assert.equal(await cluster.waitForResult(oldest!), "final");
+});
+
+test("reports a freed record's conflict, and sends an open one, although a liar claims PRUNED", async (context) => {
+  for (const isFreed of [false, true]) {
+    const cluster = new FakeCluster(context);
+    const records = await crashGateway(cluster);
+    if (isFreed) {
+      cluster.ledger.orderInstruction(payload, {}, 5n);
+      cluster.ledger.openSession(6n);
+      cluster.addBlock();
+    }
+    cluster.injectFaults(0, () => ({ firstRetainedOrdinal: 1000 }));
+    const gateway = await cluster.openGateway({ records });
+    assert.deepEqual(await cluster.waitForResult(Promise.all(gateway.resumedOutcomes.map(describeOutcome))), [
+      "final",
+      isFreed ? "conflict" : "final",
+    ]);
+  }
 });
 
 test("refuses damaged, repeated and foreign records", async (context) => {

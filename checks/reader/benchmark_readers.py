@@ -65,7 +65,7 @@ def consume_http(deployment: ReaderDeployment, consumer: Consumer) -> Iterator[N
     command += ["--keyring", deployment.keyring_directory, "--state-dir", deployment.state_directory]
     server = deployment.start_server(port, command, signal.SIGKILL)
     wait_until("the reader is ready", lambda: send_request(server, "GET", "/readyz")[0] == 200)
-    headers = {"Authorization": f"Bearer {(deployment.state_directory / 'token').read_text()}"}
+    headers = {"Authorization": f"Bearer {(deployment.state_directory / 'token').read_text().strip()}"}
     is_stopped = threading.Event()
 
     def read_pages() -> None:

@@ -67,7 +67,7 @@ final class HttpGatewayProcess implements AutoCloseable {
                     .isTrue();
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }
-        token = Files.readString(stateDirectory.resolve("token"));
+        token = Files.readString(stateDirectory.resolve("token")).strip();
     }
 
     void killProcess() {

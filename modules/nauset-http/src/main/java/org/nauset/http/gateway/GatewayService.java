@@ -1,5 +1,6 @@
 package org.nauset.http.gateway;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +12,23 @@ import org.nauset.metrics.MetricRegistry;
 
 /** A durable gateway over HTTP. docs/http-gateway.md and openapi.json describe the paths. */
 public final class GatewayService implements HttpService {
+    /** A sealed payload has up to four copies on its way to the journal, and they may fill a quarter of the heap. */
+    private static final int HEAP_BYTES_PER_BODY_BYTE = 16;
+
     private final DurableGateway gateway;
     private final Route instructionRoute;
 
     /** @param logsOutcomes whether each outcome and refusal gets a log line */
     public GatewayService(DurableGateway gateway, boolean logsOutcomes) {
+        this(gateway, logsOutcomes, Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE));
+    }
+
+    /** @param maxBodyBytes of all open requests together */
+    GatewayService(DurableGateway gateway, boolean logsOutcomes, int maxBodyBytes) {
         this.gateway = gateway;
         instructionRoute = new Route(
                 InstructionResource.METHODS,
-                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null));
+                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null, maxBodyBytes));
     }
 
     @Override

@@ -58,8 +58,10 @@ final class InstructionResource implements HttpService.Resource {
     private final DurableGateway gateway;
     private final @Nullable OutcomeLog log;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
+    private final Semaphore freeBodyBytes;
 
-    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log) {
+    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log, int maxBodyBytes) {
+        freeBodyBytes = new Semaphore(maxBodyBytes);
         this.gateway = gateway;
         this.log = log;
     }
@@ -67,7 +69,7 @@ final class InstructionResource implements HttpService.Resource {
     @Override
     public CompletableFuture<HttpReply> answerRequest(Request request) {
         String key = decodeKey(request);
-        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits);
+        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits, freeBodyBytes);
         // The journal's thread completes the answer, and must not format or write responses.
         return body.readPayload()
                 .thenCompose(payload -> executeRequest(request, key, payload, body))
@@ -95,6 +97,7 @@ final class InstructionResource implements HttpService.Resource {
             case "DELETE" -> gateway.cancel(key);
             default -> gateway.find(key);
         };
+        body.holdBytesUntil(reply);
         return reply.copy()
                 .orTimeout(JOURNAL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenCompose(submission -> waitForOutcome(

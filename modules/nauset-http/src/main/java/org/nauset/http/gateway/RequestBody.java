@@ -11,6 +11,7 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.http.server.BodyReader;
 import org.nauset.http.server.HttpRefusalException;
+import org.nauset.http.server.ServiceHandler;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -19,16 +20,22 @@ final class RequestBody implements AutoCloseable {
     private final Request request;
     private final int maxPayloadBytes;
     private final Semaphore oversizedBodyPermits;
-    private final ByteWriter payload;
+    private final Semaphore freeBytes;
+    private ByteWriter payload = new ByteWriter(0);
+    private int reservedBytes;
+    private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
     private boolean hasPermit;
     private boolean isOversized;
 
-    /** @param oversizedBodyPermits a body above maxPayloadBytes holds one until it is closed */
-    RequestBody(Request request, int maxPayloadBytes, Semaphore oversizedBodyPermits) {
+    /**
+     * @param oversizedBodyPermits a body above maxPayloadBytes holds one until it is closed
+     * @param freeBytes every body holds its size until it is closed and its submission has ended
+     */
+    RequestBody(Request request, int maxPayloadBytes, Semaphore oversizedBodyPermits, Semaphore freeBytes) {
         this.request = request;
         this.maxPayloadBytes = maxPayloadBytes;
         this.oversizedBodyPermits = oversizedBodyPermits;
-        payload = new ByteWriter(Math.clamp(request.getLength(), 0, maxPayloadBytes));
+        this.freeBytes = freeBytes;
     }
 
     /** Throws an HttpRefusalException, or fails with one. */
@@ -59,18 +66,26 @@ final class RequestBody implements AutoCloseable {
         isOversized |= payload.getLength() > maxBytes;
     }
 
+    /** The journal's queue keeps the payload until then, also after the request's timeout. */
+    void holdBytesUntil(CompletableFuture<?> submission) {
+        this.submission = submission;
+    }
+
     boolean isOversized() {
         return isOversized;
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The request has already been answered.
     public void close() {
+        submission.whenComplete((_, _) -> freeBytes.release(reservedBytes));
         if (hasPermit) {
             oversizedBodyPermits.release();
         }
     }
 
     private void addChunk(ByteBuffer content) {
+        ServiceHandler.checkCredentials(request);
         long sizeBytes = payload.getLength() + (long) content.remaining();
         if (Math.max(sizeBytes, request.getLength()) > DurableGateway.PAYLOAD_BYTES_LIMIT) {
             throw new HttpRefusalException(
@@ -85,7 +100,21 @@ final class RequestBody implements AutoCloseable {
             hasPermit = true;
             isOversized = true;
         }
+        // Reserving the whole length lets some of many concurrent bodies complete.
+        reserveBytes((int) Math.max(sizeBytes, request.getLength()));
         payload.writeFixedBytes(Bytes.wrap(BufferUtil.toArray(content)));
+    }
+
+    private void reserveBytes(int sizeBytes) {
+        if (!freeBytes.tryAcquire(sizeBytes - reservedBytes)) {
+            throw new HttpRefusalException(
+                    HttpStatus.TOO_MANY_REQUESTS_429,
+                    "the bodies of other requests leave no memory for size_bytes=" + sizeBytes);
+        }
+        if (reservedBytes == 0) {
+            payload = new ByteWriter(sizeBytes);
+        }
+        reservedBytes = sizeBytes;
     }
 
     /** The server decodes nothing but chunks, so any other coding would be ordered as it is. */

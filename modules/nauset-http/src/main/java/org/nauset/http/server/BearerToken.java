@@ -1,16 +1,19 @@
 package org.nauset.http.server;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.DurableFiles;
@@ -20,9 +23,10 @@ import org.nauset.protocol.file.TextFiles;
 public final class BearerToken {
     private static final String SCHEME = "Bearer ";
     private static final int SECRET_BYTES = 32;
-    private static final int MAX_FILE_BYTES = 1024;
+    private static final int MAX_FILE_BYTES = 1 << 20;
 
-    private final ReloadedValue<List<byte[]>> tokens;
+    private final ReloadedValue<Set<HashCode>> tokens;
+    private String acceptedText = "\n";
 
     private BearerToken(Path file) {
         tokens = new ReloadedValue<>(
@@ -42,7 +46,7 @@ public final class BearerToken {
         return new BearerToken(file);
     }
 
-    void reloadFile(Instant now) {
+    public void reloadFile(Instant now) {
         tokens.reloadFiles(now);
     }
 
@@ -53,14 +57,21 @@ public final class BearerToken {
         return TextFiles.readText(file, MAX_FILE_BYTES);
     }
 
-    private static List<byte[]> parseTokens(Path file, String text) {
+    private Set<HashCode> parseTokens(Path file, String text) {
+        // Releases up to 0.4.0 wrote no line end.
+        if (text.startsWith(acceptedText)
+                && text.substring(acceptedText.length() - 1).matches("(?s)\\S\\S.*")) {
+            throw new ConfigException(
+                    file, "text was appended to the last token; expected a line end before the added token");
+        }
         List<String> lines =
                 text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
         if (lines.isEmpty() || !lines.stream().allMatch(line -> line.matches("[A-Za-z0-9._~+/=-]{32,}"))) {
             throw new ConfigException(
                     file, "expected lines of at least 32 ASCII letters, digits or characters of ._~+/=-");
         }
-        return lines.stream().map(line -> line.getBytes(StandardCharsets.UTF_8)).toList();
+        acceptedText = text;
+        return lines.stream().map(BearerToken::hashToken).collect(Collectors.toUnmodifiableSet());
     }
 
     /** A crash leaves no empty token, and of two concurrent starts the first wins, because a link replaces no file. */
@@ -71,7 +82,7 @@ public final class BearerToken {
         Path temporaryFile = Files.createTempFile(stateDirectory, ".token", "");
         try {
             DurableFiles.syncPath(
-                    Files.writeString(temporaryFile, HexFormat.of().formatHex(secret)));
+                    Files.writeString(temporaryFile, HexFormat.of().formatHex(secret) + "\n"));
             Files.createLink(file, temporaryFile);
         } catch (FileAlreadyExistsException exception) {
             // The other instance's token is complete.
@@ -85,12 +96,12 @@ public final class BearerToken {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return false;
         }
-        byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
-        for (byte[] token : tokens.getValue()) {
-            if (MessageDigest.isEqual(presented, token)) {
-                return true;
-            }
-        }
-        return false;
+        return tokens.getValue()
+                .contains(hashToken(authorization.substring(SCHEME.length()).strip()));
+    }
+
+    /** The duration of a lookup by digest reveals nothing about a token. */
+    private static HashCode hashToken(String token) {
+        return Hashing.sha256().hashString(token, StandardCharsets.UTF_8);
     }
 }

@@ -35,7 +35,7 @@ public final class HttpServer implements AutoCloseable {
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
     private static final String CROWDED_ATTRIBUTE = "nauset.is_crowded";
-    private static final String REFUSAL_ATTRIBUTE = "nauset.certificate_refusal";
+    private static final String CERTIFICATE_ATTRIBUTE = "nauset.certificate";
 
     private final Server server;
     private final ServerConnector connector;
@@ -113,7 +113,7 @@ public final class HttpServer implements AutoCloseable {
                     }
                 }
                 if (certificate != null) {
-                    request.setAttribute(REFUSAL_ATTRIBUTE, certificate.findRefusal(request));
+                    request.setAttribute(CERTIFICATE_ATTRIBUTE, certificate);
                 }
                 return super.handle(request, response, callback);
             }
@@ -141,9 +141,11 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    /** Returns why the request's client certificate is refused, or null. */
+    /** Returns why the request's client certificate is refused now, or null. */
     static @Nullable String findCertificateRefusal(Request request) {
-        return (String) request.getAttribute(REFUSAL_ATTRIBUTE);
+        return request.getAttribute(CERTIFICATE_ATTRIBUTE) instanceof ServerCertificate certificate
+                ? certificate.findRefusal(request)
+                : null;
     }
 
     /** Whether the request must not wait, because waiting ones, which their callers may have abandoned, fill the connections. */

@@ -16,7 +16,12 @@ public final class QueryParameters {
 
     public QueryParameters(Request request, List<String> expectedNames) {
         this.request = request;
-        fields = Request.extractQueryParameters(request);
+        try {
+            fields = Request.extractQueryParameters(request);
+        } catch (IllegalArgumentException | IllegalStateException exception) {
+            throw new HttpRefusalException(
+                    HttpStatus.BAD_REQUEST_400, "the query is invalid; expected percent-encoded UTF-8");
+        }
         for (Fields.Field parameter : fields) {
             if (!expectedNames.contains(parameter.getName()) || parameter.hasMultipleValues()) {
                 throw new HttpRefusalException(

@@ -92,7 +92,13 @@ public final class ServerCertificate {
                 builder.trustManager(clientAuthorities);
             }
             JdkSslContext context = (JdkSslContext) builder.build();
-            Instant expiry = runHandshake(context).getNotAfter().toInstant();
+            X509Certificate certificate = runHandshake(context);
+            Instant start = certificate.getNotBefore().toInstant();
+            if (now.isBefore(start)) {
+                throw new ConfigException(
+                        "tls_certificate=" + certificateFile + " is not yet valid: not_before=" + start);
+            }
+            Instant expiry = certificate.getNotAfter().toInstant();
             checkExpiry(expiry, now);
             return new Identity(context, expiry);
         } catch (SSLException | IllegalArgumentException exception) {

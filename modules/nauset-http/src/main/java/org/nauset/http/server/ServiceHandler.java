@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -24,6 +25,7 @@ import org.nauset.metrics.MetricRegistry;
 /** Routes and authenticates a service's requests, answers its monitoring paths, and writes the replies. */
 public final class ServiceHandler extends Handler.Abstract.NonBlocking {
     private static final List<String> MONITORING_METHODS = List.of("GET", "HEAD");
+    private static final String TOKEN_ATTRIBUTE = "nauset.token";
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     private static final double[] BUCKET_MILLIS = {
@@ -89,23 +91,38 @@ public final class ServiceHandler extends Handler.Abstract.NonBlocking {
         sendReply(reply, response, Callback.from(InvocationType.NON_BLOCKING, discardBody, callback::failed));
     }
 
-    private CompletableFuture<HttpReply> answerServiceRequest(HttpService.Route route, Request request) {
+    /**
+     * A request can outlast its credentials, so a resource calls this again before the request takes effect.
+     *
+     * @throws HttpRefusalException with status 401 if the token or the client certificate is not accepted now
+     */
+    public static void checkCredentials(Request request) {
         String certificateRefusal = HttpServer.findCertificateRefusal(request);
         if (certificateRefusal != null) {
-            return CompletableFuture.completedFuture(
-                    HttpReply.createError(HttpStatus.UNAUTHORIZED_401, certificateRefusal));
+            throw new HttpRefusalException(HttpStatus.UNAUTHORIZED_401, certificateRefusal);
         }
-        if (!token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
-            return CompletableFuture.completedFuture(
-                    HttpReply.createError(
-                            HttpStatus.UNAUTHORIZED_401,
-                            "expected the header Authorization: Bearer, with the content of the token file in the state directory"));
+        if (!(request.getAttribute(TOKEN_ATTRIBUTE) instanceof BearerToken token
+                && token.matchesHeader(request.getHeaders().get(HttpHeader.AUTHORIZATION)))) {
+            throw new HttpRefusalException(
+                    HttpStatus.UNAUTHORIZED_401,
+                    "expected the header Authorization: Bearer, with a line of the token file in the state directory");
         }
-        if (!route.methods().contains(request.getMethod())) {
-            return CompletableFuture.completedFuture(createMethodError(request, route.methods()));
-        }
+    }
+
+    private CompletableFuture<HttpReply> answerServiceRequest(HttpService.Route route, Request request) {
+        request.setAttribute(TOKEN_ATTRIBUTE, token);
         try {
-            return route.resource().answerRequest(request);
+            checkCredentials(request);
+            if (!route.methods().contains(request.getMethod())) {
+                return CompletableFuture.completedFuture(createMethodError(request, route.methods()));
+            }
+            return route.resource().answerRequest(request).thenApply(reply -> {
+                // Any other method has taken effect by now, which status 401 would deny.
+                if (HttpMethod.GET.is(request.getMethod())) {
+                    checkCredentials(request);
+                }
+                return reply;
+            });
         } catch (HttpRefusalException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

@@ -234,6 +234,7 @@ class ReaderServiceTest {
         assertThat(sendRequest("/v1/entries?from_position=0", token + "0").statusCode())
                 .isEqualTo(401);
         assertRefusal("/v1/entries", 400, "from_position is missing");
+        assertRefusal("/v1/entries?from_position=Z%FCrich", 400, "percent-encoded UTF-8");
         assertRefusal("/v1/entries?from_position=-1", 400, "from_position=-1");
         assertRefusal("/v1/entries?from_position=99999999999999999999", 400, "expected an integer");
         assertRefusal("/v1/entries?from_ordinal=0", 400, "from_ordinal is unknown");
@@ -250,7 +251,7 @@ class ReaderServiceTest {
                 cluster.getContext(), cluster.getReaderCredentials(), keyring, limits, maxResponseBytes);
         server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 100);
         server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
-        token = Files.readString(stateDirectory.resolve("token"));
+        token = Files.readString(stateDirectory.resolve("token")).strip();
     }
 
     private void assertMatchesSchema(JsonNode document, String schemaName) {

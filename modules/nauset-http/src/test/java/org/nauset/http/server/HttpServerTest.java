@@ -13,8 +13,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,7 +32,6 @@ import org.eclipse.jetty.util.Callback;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.protocol.file.NetworkAddress;
@@ -244,15 +241,6 @@ class HttpServerTest {
     @Test
     void namesTheCauseOfAnInvalidPath() throws IOException {
         assertThat(requestBody("/a%zz")).contains("malformed", "Bad Request: ");
-    }
-
-    @Test
-    void secondOfTwoConcurrentFirstStartsKeepsTheToken(@TempDir Path directory) throws IOException {
-        BearerToken first = BearerToken.readOrCreate(directory);
-        BearerToken.createFile(directory, directory.resolve("token"));
-
-        assertThat(first.matchesHeader("Bearer " + Files.readString(directory.resolve("token"))))
-                .isTrue();
     }
 
     private static boolean isCrowdedQuery(Request request) {

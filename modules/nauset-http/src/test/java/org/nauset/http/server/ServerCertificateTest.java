@@ -77,6 +77,11 @@ class ServerCertificateTest {
     }
 
     @Test
+    void refusesACertificateThatIsNotYetValid() {
+        assertThatThrownBy(() -> loadCertificate(Instant.MIN)).hasMessageContaining("chain.pem is not yet valid");
+    }
+
+    @Test
     void rejectsAKeyThatDoesNotMatchItsCertificate() throws IOException {
         copyFile("second.pem", "key.pem");
         assertThatThrownBy(() -> loadCertificate(VALID_TIME)).hasMessageContaining("key.pem fails a handshake");

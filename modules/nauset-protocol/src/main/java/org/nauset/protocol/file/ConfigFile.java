@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
 import org.tomlj.TomlArray;
@@ -23,6 +24,9 @@ import org.tomlj.TomlTable;
 public final class ConfigFile {
     /** Far above the largest valid file, which overrides the addresses of 256 validators. */
     private static final int MAX_FILE_SIZE_BYTES = 256 << 10;
+
+    /** The parser quotes the offending text, which may be a secret without quotes or a key file. */
+    private static final Pattern QUOTED_INPUT = Pattern.compile("(?s)^Unexpected '.*?'(?=, expected |$)");
 
     private final Path file;
     private final TomlTable table;
@@ -44,7 +48,9 @@ public final class ConfigFile {
         }
         if (result.hasErrors()) {
             TomlParseError error = result.errors().get(0);
-            throw new ConfigException(file, "invalid TOML at " + error.position() + ": " + error.getMessage());
+            String reason =
+                    QUOTED_INPUT.matcher(String.valueOf(error.getMessage())).replaceFirst("Unexpected text");
+            throw new ConfigException(file, "invalid TOML at " + error.position() + ": " + reason);
         }
         return new ConfigFile(file, result);
     }

@@ -39,6 +39,15 @@ class ConfigFileTest {
     }
 
     @Test
+    void quotesNoSecretInASyntaxError() {
+        for (String text : List.of("secret_access_key = 7a716f71c5e0\n", "nauset-secret-key-v1 a716f71c5e0\n")) {
+            assertThatThrownBy(() -> readConfig(text))
+                    .hasMessageContainingAll("invalid TOML at line 1", "expected")
+                    .hasMessageNotContaining("716f");
+        }
+    }
+
+    @Test
     void namesEveryUnknownKey() throws IOException {
         ConfigFile config = readConfig("cuont = 3\nlimits = 1\n[peers]\n4 = \"a:1\"\n");
         assertThat(config.getInt("limits.count", 5, 0, 9)).isEqualTo(5);

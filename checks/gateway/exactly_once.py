@@ -249,7 +249,8 @@ def main() -> None:
     with Deployment(arguments.base_port) as deployment:
         deployment.start_cluster()
         injector = FaultInjector(deployment)
-        callers = Callers([gateway.port for gateway in injector.gateways], (deployment.state_directory / "token").read_text().strip())
+        token = (deployment.state_directory / "token").read_text().strip()
+        callers = Callers([gateway.port for gateway in injector.gateways], token)
         repeated_faults = [injector.kill_active, injector.freeze_active, injector.crash_database, injector.kill_both]
         # Each of these loses the rows of its round, whose keys are therefore all repeated.
         backups = {injector.promote_stale_replica: injector.start_replica, injector.restore_dump: injector.take_dump}

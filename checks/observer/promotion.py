@@ -8,6 +8,7 @@ import time
 from observer_deployment import (
     ObserverDeployment,
     Server,
+    append_settings,
     check_condition,
     expect_failure,
     is_ready,
@@ -44,6 +45,9 @@ def run_scenario(deployment: ObserverDeployment, rate_per_second: int) -> float:
     with deployment.apply_load(rate_per_second, [0, 1]):
         wait_for_progress(standby, "next_position", 5 * rate_per_second)
         wait_until("the standby keeps up", lambda: is_ready(standby))
+        # The running observer has not read this setting.
+        for name in ("observer.toml", "validator.toml"):
+            append_settings(deployment.get_observer_file(0, name), "retention_bytes = 100_000_000_000")
         run_nauset("observer", "check-standby", "--config", config_file)
         expect_failure("validatorIndex=0 is running", "observer", "promote", "--config", config_file)
 
@@ -84,6 +88,15 @@ def run_scenario(deployment: ObserverDeployment, rate_per_second: int) -> float:
     directories = [deployment.get_observer_file(0, "data"), deployment.cluster_directory / "validators/1/data"]
     options = [option for directory in directories for option in ("--data-dir", directory)]
     run_nauset("audit", "compare", "--genesis", deployment.cluster_directory / "genesis.json", *options)
+
+    print("the first site keeps running, but cannot sign", flush=True)
+    others[-1].start_process()
+    wait_until("the stopped validator signs", lambda: is_ready(others[-1]))
+    first_site.kill_process()
+    append_settings(deployment.cluster_directory / "validators/0/validator.toml", f"min_free_disk_bytes = {1 << 50}")
+    first_site.start_process()
+    wait_until("the first site is silent", lambda: read_metric(first_site, "signing_stopped") == 1)
+    run_nauset("observer", "promote", "--force", "--config", config_file, "--timeout-seconds", 120)
     return promotion_seconds
 
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.port.EpochStatus;
+import org.nauset.observer.ObserverConfig;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
@@ -114,6 +115,20 @@ class StoredReleaseTest {
 
         assertKeepsFields(runOffline(0, "export"), readEntries());
         assertKeepsFields(runOffline(1, "export"), readEntries());
+    }
+
+    /** The observer's own directory has no proof, as after reconfigurations that it went through as the validator. */
+    @Test
+    void demotedStandbyKnowsTheEpochsOfItsValidator() throws IOException {
+        copyFixture("0.3.0");
+        Files.writeString(cluster.resolve("validators/0/validator.toml"), "");
+        Path file = Files.writeString(
+                cluster.resolve("observer.toml"),
+                Files.readString(cluster.resolve("reader.toml"))
+                        + "client_listen_address = '127.0.0.1:0'\nvalidator_config_file = 'validators/0/validator.toml'\n");
+
+        assertThat(ObserverConfig.read(file).readEpochs().getNewest().getNumber())
+                .isEqualTo(3);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.nauset.client.ClientConfig;
 import org.nauset.client.Credentials;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.epoch.StoredProofs;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.epoch.EpochChain;
@@ -22,6 +23,9 @@ import org.nauset.validator.config.DirectorySecretStore;
 import org.nauset.validator.config.NetworkConfig;
 import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ThreadCounts;
+import org.nauset.validator.config.ValidatorConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The content of observer.toml: the settings of a reader, the storage settings of a validator, and a few of its own.
@@ -52,6 +56,7 @@ public record ObserverConfig(
         ThreadCounts threadCounts,
         Path stateDirectory,
         @Nullable Path validatorConfigFile) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ObserverConfig.class);
 
     /** @throws ConfigException if a file is unreadable, or a key is unknown or invalid */
     public static ObserverConfig read(Path path) {
@@ -82,6 +87,21 @@ public record ObserverConfig(
         return config;
     }
 
+    /**
+     * For a promotion, which must use the settings that `observer check-standby` has read.
+     *
+     * @throws ConfigException also if the file names other directories than the running observer has
+     */
+    ObserverConfig rereadFile() {
+        ObserverConfig current = read(file);
+        if (!current.stateDirectory.equals(stateDirectory)
+                || !current.storage.dataDirectory().equals(storage.dataDirectory())) {
+            throw new ConfigException(
+                    file, "data_directory or state_directory has changed; restart the observer first");
+        }
+        return current;
+    }
+
     public StoreSettings createStoreSettings() {
         return storage.createSettings(genesis, reader.memberIndex());
     }
@@ -93,14 +113,28 @@ public record ObserverConfig(
                 .toList();
     }
 
-    /** Those that the observer has verified and stored. */
-    EpochChain readEpochs() {
+    /** Those that this process has verified and stored, as an observer or while it was promoted. */
+    public EpochChain readEpochs() {
+        EpochChain epochs = readStoredEpochs(getProofDirectory());
+        if (validatorConfigFile == null) {
+            return epochs;
+        }
         try {
-            return new StoredProofs(
-                            genesis, new DirectorySecretStore(getProofDirectory()), new NativeSignatureSchemes())
+            return epochs.appendLaterEpochs(readStoredEpochs(ValidatorConfig.readEpochKeyDirectory(validatorConfigFile))
+                    .getProofs());
+        } catch (ConfigException | SecretStoreException exception) {
+            // A demotion is the remedy for a validator that cannot start.
+            LOGGER.warn("The observer ignores its validator's epoch proofs: {}", exception.getMessage());
+            return epochs;
+        }
+    }
+
+    private EpochChain readStoredEpochs(Path directory) {
+        try {
+            return new StoredProofs(genesis, new DirectorySecretStore(directory), new NativeSignatureSchemes())
                     .getChain();
         } catch (MalformedException exception) {
-            throw new ConfigException(getProofDirectory(), String.valueOf(exception.getMessage()), exception);
+            throw new ConfigException(directory, String.valueOf(exception.getMessage()), exception);
         }
     }
 

@@ -28,8 +28,8 @@ public final class ObserverProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(ObserverProcess.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    private final ObserverConfig config;
     private final BooleanSupplier isStopRequested;
+    private ObserverConfig config;
 
     /** What the latest promotion has loaded. */
     private @Nullable Standby standby;
@@ -130,7 +130,9 @@ public final class ObserverProcess {
             changeState(PromotionState.OBSERVER);
         } else if (state == PromotionState.PROMOTING) {
             try {
-                standby = Standby.load(config);
+                ObserverConfig current = config.rereadFile();
+                standby = Standby.load(current);
+                config = current;
             } catch (ConfigException exception) {
                 LOGGER.error("The promotion has failed, and the observer continues: {}", exception.getMessage());
                 changeState(PromotionState.OBSERVER);

@@ -72,6 +72,8 @@ record CredentialFiles(
         Path checkpointShareFile,
         Path tlsIdentityFile,
         Path epochKeyDirectory) {
+    private static final String DEFAULT_EPOCH_KEY_DIRECTORY = "keys/epochs";
+
     static CredentialFiles read(ConfigFile config, Path dataDirectory) {
         KeyUri keyUri = KeyUri.read(config, "key_uri");
         if (keyUri != null && (config.hasKey("validator_key_file") || config.hasKey("tls_identity_file"))) {
@@ -83,7 +85,11 @@ record CredentialFiles(
                 getKeyPath(config, "beacon_share_file", "keys/beacon-share.key", dataDirectory),
                 getKeyPath(config, "checkpoint_share_file", "keys/checkpoint-share.key", dataDirectory),
                 getKeyPath(config, "tls_identity_file", "keys/tls.pem", dataDirectory),
-                getKeyPath(config, "epoch_key_directory", "keys/epochs", dataDirectory));
+                getKeyPath(config, "epoch_key_directory", DEFAULT_EPOCH_KEY_DIRECTORY, dataDirectory));
+    }
+
+    static Path readEpochKeyDirectory(ConfigFile config) {
+        return config.getPath("epoch_key_directory", DEFAULT_EPOCH_KEY_DIRECTORY);
     }
 
     /** @param importedProofs verified, in ascending order of epoch */

@@ -115,6 +115,11 @@ public record ValidatorConfig(
         return read(file, List.of());
     }
 
+    /** Needs no other setting and no key. */
+    public static Path readEpochKeyDirectory(Path file) {
+        return CredentialFiles.readEpochKeyDirectory(ConfigFile.read(file));
+    }
+
     /** @param knownProofs verified, from epoch 1 on. They replace those of epoch_file if they reach further. */
     public static ValidatorConfig read(Path file, List<EpochProof> knownProofs) {
         ConfigFile config = ConfigFile.read(file);

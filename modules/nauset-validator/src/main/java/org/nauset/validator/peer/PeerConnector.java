@@ -17,8 +17,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.NetworkAddress;
@@ -43,8 +43,7 @@ final class PeerConnector implements AutoCloseable {
     /** Holds the accepted connections that no link has adopted yet. */
     private final ConnectionLimiter limiter;
 
-    /** See {@link PeerTransport#setYieldCondition}. */
-    volatile BooleanSupplier yieldCondition = () -> false;
+    volatile Supplier<YieldPolicy> yieldPolicy = () -> YieldPolicy.NEVER;
 
     private volatile @Nullable Channel listener;
 

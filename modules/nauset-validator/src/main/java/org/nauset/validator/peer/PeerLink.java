@@ -27,8 +27,6 @@ final class PeerLink {
 
     private static final long MIN_REDIAL_DELAY_MILLIS = 50;
     private static final long MAX_REDIAL_DELAY_MILLIS = 1000;
-    /** Also the longest wait of a yielding process that its peers cannot dial, after the other one has stopped. */
-    private static final long MAX_YIELD_DELAY_MILLIS = 32_000;
 
     /** Allows one retransmitted SYN. A fresh attempt then avoids the kernel's exponential backoff. */
     private static final Duration SHORT_CONNECT_TIMEOUT = Duration.ofMillis(1800);
@@ -248,13 +246,11 @@ final class PeerLink {
 
     synchronized void handleConnectionClosed(PeerConnection closed, String reason) {
         if (closed == connection) {
-            yieldDelayMillis = System.nanoTime() - connectedNanos <= STABLE_CONNECTION_NANOS
-                            && connector.yieldCondition.getAsBoolean()
-                    ? Math.clamp(4 * yieldDelayMillis, 2 * MAX_REDIAL_DELAY_MILLIS, MAX_YIELD_DELAY_MILLIS)
-                    : 0;
+            boolean wasStable = System.nanoTime() - connectedNanos > STABLE_CONNECTION_NANOS;
+            yieldDelayMillis = connector.yieldPolicy.get().computeDelayMillis(yieldDelayMillis, wasStable);
             connection = null;
             setKeyRank(PeerEndpoint.UNTRUSTED_RANK);
-            if (System.nanoTime() - connectedNanos > STABLE_CONNECTION_NANOS) {
+            if (wasStable) {
                 backoffMillis = MIN_REDIAL_DELAY_MILLIS;
                 if (lane == Lane.LIVE && !isClosed) {
                     isLossLogged = true;

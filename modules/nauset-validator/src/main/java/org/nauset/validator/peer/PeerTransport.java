@@ -14,9 +14,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.BlockRequest;
@@ -134,12 +134,8 @@ public final class PeerTransport implements NodeTransport {
         dialPeers();
     }
 
-    /**
-     * Two processes with one key replace each other's connections at the peers. While condition holds, this process dials ever later
-     * after a short-lived connection, so that the one that signs keeps its own. It still accepts connections.
-     */
-    public void setYieldCondition(BooleanSupplier condition) {
-        connector.yieldCondition = condition;
+    public void setYieldPolicy(Supplier<YieldPolicy> policy) {
+        connector.yieldPolicy = policy;
     }
 
     /** Shows every peer the current own certificate, without a gap in the connection. */

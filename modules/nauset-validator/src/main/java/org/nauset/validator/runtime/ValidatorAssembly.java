@@ -41,6 +41,7 @@ import org.nauset.validator.monitoring.StorageMetrics;
 import org.nauset.validator.monitoring.TransportMetrics;
 import org.nauset.validator.peer.PeerTransport;
 import org.nauset.validator.peer.TransportSettings;
+import org.nauset.validator.peer.YieldPolicy;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
 import org.slf4j.Logger;
@@ -139,7 +140,7 @@ final class ValidatorAssembly {
         EpochStatus epoch = publisher.getStatus().epoch();
         certificate.updateCertificate(runner.getEpochChain(), epoch.change());
         warnOfUnusedAddresses(runner.getEpochChain().getNewest().committee());
-        transport.setYieldCondition(() -> isPossiblyReplaced(publisher.getStatus()));
+        transport.setYieldPolicy(() -> selectYieldPolicy(publisher.getStatus()));
         transport.start();
         node.listenForClients(server, config.network().clientListenAddress());
         EpochMetrics.register(
@@ -166,9 +167,12 @@ final class ValidatorAssembly {
     }
 
     /** A process whose keys another one has taken over recovers, or lacks the shares that the other has received since. */
-    private static boolean isPossiblyReplaced(ServiceStatus status) {
-        return status.core().phase() == CoreStatus.Phase.RECOVERING
-                || status.epoch().role() == EpochStatus.Role.OBSERVING;
+    private static YieldPolicy selectYieldPolicy(ServiceStatus status) {
+        CoreStatus core = status.core();
+        if (core.phase() == CoreStatus.Phase.RECOVERING || status.epoch().role() == EpochStatus.Role.OBSERVING) {
+            return YieldPolicy.GRADUALLY;
+        }
+        return core.maintenance().hasStoppedSigning() ? YieldPolicy.AT_ONCE : YieldPolicy.NEVER;
     }
 
     private PeerTransport createTransport() {

@@ -55,7 +55,7 @@ class PeerTransportTest {
         Node first = cluster.startNode(0);
         TransportCluster.waitUntilLinked(first, 0, peer, 1);
         Node second = cluster.startNode(0, TestSupport.findFreeAddress(), cluster.addresses);
-        second.transport.setYieldCondition(() -> true);
+        second.transport.setYieldPolicy(() -> YieldPolicy.GRADUALLY);
         TestSupport.waitUntil(
                 "the second instance has connected",
                 () -> second.transport.getStatistics(1).getConnectionCount() > 0);

@@ -19,15 +19,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.receipt.ReceiptJson;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.observer.ObserverConfig;
 import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.GenesisFile;
 import org.nauset.protocol.file.JsonDocuments;
+import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.sealing.KeyDirectory;
+import org.nauset.protocol.sealing.Keyring;
+import org.nauset.protocol.sealing.PayloadOpener;
+import org.nauset.storage.LogReader;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
@@ -45,7 +55,7 @@ class StoredReleaseTest {
     private Path cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
     void auditsAndExportsWhatTheReleaseDid(String release) throws Exception {
         copyFixture(release);
 
@@ -54,15 +64,17 @@ class StoredReleaseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0"})
-    void verifiesAndReproducesReceiptsOfEveryKind(String release) throws Exception {
+    @CsvSource({"0.2.0, ''", "0.3.0, ''", "0.4.0, open_session encryption_key"})
+    void verifiesAndReproducesReceiptsOfEveryKind(String release, String furtherKinds) throws Exception {
         copyFixture(release);
         Path receiptFile = cluster.resolve("receipts.jsonl");
         List<String> lines = Files.readAllLines(receiptFile);
 
         assertThat(lines)
                 .map(line -> JsonDocuments.parseFields(line).get("kind"))
-                .containsOnly("instruction", "cancellation", "enrolment", "revocation");
+                .hasSameElementsAs(List.of(("instruction cancellation enrolment revocation " + furtherKinds)
+                        .strip()
+                        .split(" ", -1)));
         assertThat(CommandResult.runCommand(
                                 directory,
                                 "",
@@ -91,11 +103,45 @@ class StoredReleaseTest {
         }
     }
 
-    /** With one peer, no height is confirmed, so the empty validator applies each block of each protocol version. */
     @Test
+    void opensThePaymentsThatTheReleaseSealed() throws IOException {
+        copyFixture("0.4.0");
+        Genesis genesis = GenesisFile.read(cluster.resolve("genesis.json"));
+        LogReader reader = LogReader.open(
+                genesis,
+                List.of(
+                        new LocalDisk(cluster.resolve("validators/0/data")),
+                        new LocalDisk(cluster.resolve("validators/0/archive"))));
+        List<Entry> entries = reader.readStoredHeights()
+                .streamValues()
+                .mapToObj(reader::readBlock)
+                .flatMap(block -> block.entries().stream())
+                .toList();
+        KeyDirectory keys = KeyDirectory.EMPTY.withPublications(entries.stream()
+                .filter(entry -> entry.kind() == EntryKind.ENCRYPTION_KEY)
+                .map(entry -> ByteReader.decode(entry.payload(), KeyPublication::read))
+                .toList());
+        PayloadOpener opener = new PayloadOpener(
+                genesis.computeSigningContext().clusterId(), Keyring.open(cluster.resolve("keyring-0")));
+
+        assertThat(Files.readAllLines(cluster.resolve("inbox.jsonl")))
+                .map(JsonDocuments::parseFields)
+                .filteredOn(fields -> fields.get("is_sealed").equals(true))
+                .hasSize(3)
+                .allSatisfy(fields -> assertThat(opener.openEntry(entries.get((Integer) fields.get("position")), keys)
+                                .plaintext()
+                                .toByteArray())
+                        .asBase64Encoded()
+                        .isEqualTo(fields.get("payload_base64")));
+    }
+
+    /** With one peer, no height is confirmed, so the empty validator applies each block of each protocol version. */
+    @ParameterizedTest
+    @CsvSource({"0.3.0, 3", "0.4.0, 1"})
     @Timeout(600)
-    void votesWithTheStoredSharesAndSuppliesAnEmptyValidatorWithEveryEpoch() throws Exception {
-        copyFixture("0.3.0");
+    void votesWithTheStoredSharesAndSuppliesAnEmptyValidatorWithEveryEpoch(String release, int lastEpoch)
+            throws Exception {
+        copyFixture(release);
         int basePort = LoopbackPorts.reservePorts(12);
         long lastHeight = ((Number) JsonDocuments.parseFields(Files.readString(cluster.resolve("audit.json")))
                         .get("last_height"))
@@ -110,7 +156,7 @@ class StoredReleaseTest {
             assertThat(status.epoch().role()).isEqualTo(EpochStatus.Role.VOTING);
             assertThat(status.core().lastSignedRound()).isGreaterThan(lastHeight);
             assertThat(empty.getStatus().getCommittee()).isEqualTo(status.getCommittee());
-            assertThat(status.getCommittee().epoch()).isEqualTo(3);
+            assertThat(status.getCommittee().epoch()).isEqualTo(lastEpoch);
         }
 
         assertKeepsFields(runOffline(0, "export"), readEntries());

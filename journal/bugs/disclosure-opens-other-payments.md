@@ -35,6 +35,9 @@ One Java thread, and so one `nauset submit`, seals at most about 2,700 payments 
 
 A hostile sender's entry now costs a reader at most about four times an ordinary one, by naming eight recipients, where it cost over a thousand times. It can still fill an inbox faster than one TypeScript reader opens it.
 
+**Second attempt.** An independent test found that TypeScript took its turn before it waited for the first confirmation. A whole burst then resumed in one iteration, blocked the event loop for 49 s, and sealed
+40,000 payments for a key that was retired meanwhile. Every wait is now followed by a new turn and all checks. "seals one payment per iteration of the event loop" in `gateway-sealing.test.ts` failed without that.
+
 **What stays.** Entries that were sealed with a shared key block cannot be sealed again, so their disclosures open the others.
 
 **Test.** `DisclosureTest.anImportOpensOnlyThatEntry`, which had asserted the leak, and `entriesWithASharedKeyBlockOpenWithTheKeyOrOneImport`; "a disclosed seed opens no other payload" in `sealing.test.ts`.

@@ -45,39 +45,44 @@ export class InstructionPreparer {
     );
   }
 
+  /** Every wait is followed by a new turn and all checks, so that a burst neither blocks the event loop nor outlasts its keys. */
   async prepareInstruction(request: Request): Promise<PreparedInstruction> {
-    if (request.isSealed && !this.sealer.sharesKeyBlocks) {
-      // The keys are checked afterwards, because a burst can wait for seconds.
-      await waitForTurn();
-      this.signal.throwIfAborted();
-    }
-    // A thief may hold the keys of an old directory, and in an old epoch a name may denote another member.
+    const { directoryCache } = this;
     const hasName = request.recipients?.some((recipient) => typeof recipient === "string");
-    if ((request.isSealed || hasName) && this.directoryCache.isExpired()) {
-      await (this.expiryRefresh ??= this.refreshFromQuorum().finally(() => (this.expiryRefresh = undefined)));
-    }
-    try {
-      return await this.encodeInstruction(request);
-    } catch (error) {
-      if (!(error instanceof ClientError && (error.code === "UNKNOWN_RECIPIENT" || error.code === "MISSING_KEY"))) {
-        throw error;
+    for (let hasAskedQuorum = false; ;) {
+      if (request.isSealed && !this.sealer.sharesKeyBlocks) {
+        await waitForTurn();
+        this.signal.throwIfAborted();
       }
-      // The member or key may be new, and validators may have hidden it.
-      await this.refreshFromQuorum();
-      return this.encodeInstruction(request);
+      if ((request.isSealed || hasName) && directoryCache.isExpired()) {
+        // A thief may hold the keys of an old directory, and in an old epoch a name may denote another member.
+        await (this.expiryRefresh ??= this.refreshFromQuorum().finally(() => (this.expiryRefresh = undefined)));
+      } else if (request.isSealed && !directoryCache.isCurrent()) {
+        await this.fetchCurrentDirectory();
+      } else {
+        try {
+          return this.encodeInstruction(request);
+        } catch (error) {
+          const isAbsence =
+            error instanceof ClientError && (error.code === "UNKNOWN_RECIPIENT" || error.code === "MISSING_KEY");
+          if (hasAskedQuorum || !isAbsence) {
+            throw error;
+          }
+        }
+        // The member or key may be new, and validators may have hidden it.
+        await this.refreshFromQuorum();
+        hasAskedQuorum = true;
+      }
     }
   }
 
-  private async encodeInstruction(request: Request): Promise<PreparedInstruction> {
+  private encodeInstruction(request: Request): PreparedInstruction {
     const { directoryCache } = this;
     const recipients = request.recipients && this.resolveRecipients(request.recipients);
     const requestDigest = drawPublicRandomBytes(REQUEST_DIGEST_BYTES);
     const attributes: Attributes = { requestDigest, deadlineMillis: request.deadlineMillis, recipients };
     let { payload } = request;
     if (request.isSealed) {
-      if (!directoryCache.isCurrent()) {
-        await this.fetchCurrentDirectory();
-      }
       const sealed = this.sealer.sealPayload(directoryCache.directory, recipients!, payload);
       payload = sealed.payload;
       attributes.directoryVersion = sealed.directoryVersion;

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Keyring } from "../../src/index.js";
+import { PayloadSealer } from "../../src/sealing/sealer.js";
 import { FakeCluster } from "../support/fake-cluster.js";
 import { createPublication, createTemporaryDirectory, derivePublicKey, installKey } from "../support/fixtures.js";
 
@@ -199,4 +200,34 @@ test("refuses a name while no quorum confirms the epoch", async (context) => {
   const outcome = gateway.submit({ payload, recipients: ["bank-1"], isSealed: false });
   await assert.rejects(cluster.waitForResult(outcome), { code: "UNAVAILABLE" });
   assert.equal(cluster.countReceivedContents(), 0);
+});
+
+test("seals one payment per iteration of the event loop, also after a wait for the cluster", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  const { sealPayload } = PayloadSealer.prototype;
+  let countInIteration = 0;
+  let maxCountInIteration = 0;
+  context.mock.method(
+    PayloadSealer.prototype,
+    "sealPayload",
+    function (this: PayloadSealer, ...parameters: Parameters<typeof sealPayload>) {
+      const sealed = sealPayload.apply(this, parameters);
+      maxCountInIteration = Math.max(maxCountInIteration, ++countInIteration);
+      setImmediate(() => (countInIteration = 0));
+      return sealed;
+    },
+  );
+  const submitBurst = async (recipient: number) => {
+    const outcomes = Array.from({ length: 20 }, () => gateway.submit({ payload, recipients: [recipient] }));
+    const statuses = (await cluster.waitForResult(Promise.all(outcomes))).map(({ status }) => status);
+    assert.deepEqual([new Set(statuses), maxCountInIteration], [new Set(["final"]), 1]);
+  };
+  // The bursts wait for the first confirmation, for a missing key, and for a rotation that a receipt has shown.
+  await submitBurst(1);
+  await cluster.publishKey(2);
+  await submitBurst(2);
+  await cluster.publishKey(1);
+  await cluster.waitForResult(gateway.submit({ payload }));
+  await submitBurst(1);
 });

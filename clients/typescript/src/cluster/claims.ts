@@ -3,6 +3,9 @@ import { ClientError, type ClientErrorCode } from "../errors.js";
 import { getApiErrorCode } from "../transport/channel.js";
 import { type Committee, computeFaultBound, computeQuorumSize } from "../wire/epoch.js";
 
+const MIN_LIFETIME_MILLIS = 300_000;
+const LIFETIME_MILLIS_PER_VALIDATOR = 10_000;
+
 const computeHonestThreshold = (validatorCount: number) => computeFaultBound(validatorCount) + 1;
 
 /** By error code, the number of validators that must claim it. */
@@ -17,13 +20,23 @@ const THRESHOLDS = new Map<string, (validatorCount: number) => number>([
 ]);
 
 export class Claims {
-  private readonly claimsByValidator = new Map<number, { code: string; cause: unknown }>();
+  private readonly claimsByValidator = new Map<number, { code: string; cause: unknown; millis: number }>();
 
   /** Replaces the validator's earlier claim, if error is one. */
-  recordError(validatorIndex: number, error: unknown): void {
+  recordError(validatorIndex: number, error: unknown, nowMillis = 0): void {
     const code = getApiErrorCode(error);
     if (code !== undefined && THRESHOLDS.has(code)) {
-      this.claimsByValidator.set(validatorIndex, { code, cause: error });
+      this.claimsByValidator.set(validatorIndex, { code, cause: error, millis: nowMillis });
+    }
+  }
+
+  /** Validators that err at different times must not add up. The lifetime suffices to ask each one in turn. */
+  removeOldClaims(committee: Committee, nowMillis: number): void {
+    const lifetimeMillis = Math.max(MIN_LIFETIME_MILLIS, LIFETIME_MILLIS_PER_VALIDATOR * committee.members.length);
+    for (const [validatorIndex, { millis }] of this.claimsByValidator) {
+      if (nowMillis - millis > lifetimeMillis) {
+        this.claimsByValidator.delete(validatorIndex);
+      }
     }
   }
 

@@ -194,7 +194,8 @@ export class LinkPool {
       : MIN_RECONNECT_DELAY_MILLIS;
     this.backoffs.set(memberIndex, { delayMillis, endMillis: nowMillis + this.cluster.addJitter(delayMillis) });
     this.recordError(memberIndex, error);
-    this.claims.recordError(memberIndex, error);
+    this.claims.removeOldClaims(this.cluster.committee, nowMillis);
+    this.claims.recordError(memberIndex, error, nowMillis);
     this.closeConnection(connection);
     const provenError = this.claims.findProvenError(this.cluster.committee);
     if (provenError !== undefined) {

@@ -37,8 +37,8 @@ export class LoadMonitor {
   ): void {
     this.receiptCounts.addAmount(nowMillis, receiptCount);
     const gapMillis = nowMillis - this.lastReceipts.millis;
-    // A gap that is longer than the previous one is a pause, which is no evidence of overload.
-    const countedMillis = Math.min(gapMillis, this.lastReceipts.gapMillis);
+    // A pause is no evidence of overload. It is longer than the previous gap, unless that was a pause too.
+    const countedMillis = Math.min(gapMillis, this.lastReceipts.gapMillis, EXCESS_MILLIS / 2);
     this.lastReceipts = { millis: nowMillis, gapMillis };
     if (
       backlog.ageMillis <= MAX_BACKLOG_MILLIS ||

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import type { ClientError, Gateway, Instruction } from "../../src/index.js";
+import { LoadMonitor } from "../../src/routing/load-monitor.js";
 import type { Supply } from "../../src/routing/route.js";
 import { FakeCluster } from "../support/fake-cluster.js";
 
@@ -134,6 +135,14 @@ test("refuses nothing in a pause of 10 s, and lets new instructions pass its bac
   const results = await offerLoad(cluster, gateway, 100, 14);
   assert.deepEqual(listStatuses(results), ["final"]);
   assert.ok(getMaxLatency(results.filter((result) => result.startMillis >= 12_000)) < 2_000);
+});
+
+test("takes two pauses with one block between them for no overload", () => {
+  const monitor = new LoadMonitor();
+  monitor.recordReceipts(0, 1, { count: 1, ageMillis: 0 }, false);
+  monitor.recordReceipts(12_000, 1, { count: 120, ageMillis: 12_000 }, false);
+  monitor.recordReceipts(24_000, 1, { count: 240, ageMillis: 24_000 }, false);
+  assert.equal(monitor.isOverloaded(24_000), false);
 });
 
 test("ends a wait of 30 s without credit as UNAVAILABLE, and still decides what it has signed", async (context) => {

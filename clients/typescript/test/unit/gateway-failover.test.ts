@@ -206,6 +206,20 @@ test("closes a link that floods it with responses", async (context) => {
   assert.ok(connection!.signal.aborted);
 });
 
+test("forgets the claim of a validator that it does not ask again", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  await cluster.clock.advanceTime(10_000);
+  const [first, second] = cluster.validators.filter((validator) => validator.connections.size > 0);
+  for (const validator of [first!, second!]) {
+    validator.setFaults({ errorCodes: { "*": "BAD_SIGNATURE" } });
+    await cluster.clock.advanceTime(30_000);
+    validator.setFaults({});
+    await cluster.clock.advanceTime(310_000);
+  }
+  await submitSteadily(cluster, gateway, 1);
+});
+
 test("adds up no claims of NOT_ENROLLED that validators have made one after another", async (context) => {
   const cluster = new FakeCluster(context);
   const gateway = await cluster.openGateway();

@@ -45,6 +45,14 @@ Such a file also stays local: there are only two per gap. A rebuild merges all p
 One random object per minute fell behind the twelve that the standard load adds. Objects are now read in order at `scrub_bytes_per_second`, whenever no transfer is waiting, and a restart continues the pass.
 A separate rate was rejected as one more setting. The cost is up to 32 MiB/s of downloads by default.
 
+## In the simulator
+
+Every eighth seed gives validators a bucket, with lost, flipped and unreadable objects and four kinds of outage. The other seeds draw the same numbers as before. The faults of a seed rarely last as long as a
+probe's interval, so such a run ends with an outage of 15 s, after which no validator may claim a block that it cannot read.
+
+The first 250 such seeds had three failures. One was the checker's: it took an intact object for the repair of a damaged local file. In two, the breaker remembered a failed range after its object had been replaced.
+Writing the checker also showed that an earlier partial object was not used when the complete one was damaged.
+
 ## Wrong guesses
 
 - A subdirectory that the first upload creates was listed only at the next probe, which stalled uploads for 10 s and hid their failure. It is now listed at once.

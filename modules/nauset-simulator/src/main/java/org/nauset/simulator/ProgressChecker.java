@@ -113,8 +113,11 @@ final class ProgressChecker {
                 .map(ProgressChecker::inspectValidator);
         ArchiveChecker checker = new ArchiveChecker(
                 Stream.concat(holders.stream(), departedHolders).toList(), targetHeight - NEW_BLOCK_COUNT);
-        InvariantViolation unmet = holders.stream()
-                .map(checker::findLackingBlocks)
+        InvariantViolation unmet = Stream.concat(
+                        holders.stream().map(checker::findLackingBlocks),
+                        validators.stream()
+                                .map(validator ->
+                                        BucketChecker.findUnmetCondition(validator, targetHeight - NEW_BLOCK_COUNT)))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -133,8 +136,8 @@ final class ProgressChecker {
                 disk.getSettings(),
                 getProcess(validator).getArchive(),
                 disk.getData().readIntactHeights(),
-                disk.getArchive().readIntactHeights(),
-                disk.getKeptHeights());
+                disk.readPrimaryArchiveHeights(),
+                disk.getKeptHeights().unite(disk.readBucketHeights()));
     }
 
     private @Nullable InvariantViolation findUnmetCondition() {

@@ -27,10 +27,14 @@ record RunConfiguration(
         long laneCapacityBytes,
         double retentionProbability,
         double archiveProbability,
+        double bucketProbability,
         boolean hasAdversarialParents) {
 
     /** A run with the production cryptography costs as much as dozens of others. */
     private static final int NATIVE_SEED_INTERVAL = 256;
+
+    /** Seeds 4, 12, 20, ... have object stores, and run longer. */
+    private static final int BUCKET_SEED_INTERVAL = 8;
 
     /** Holds a control record, also after the spare validators have joined. */
     private static final int RECORD_BYTES_PER_VALIDATOR = 640;
@@ -60,6 +64,7 @@ record RunConfiguration(
                 4L * parameters.maxUnitBytes() + random.drawOneOf(8 << 10, 128 << 10, 16 << 20),
                 random.drawElement(List.of(0.0, 0.0, 0.0, 0.7, 1.0)),
                 random.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
+                seed % BUCKET_SEED_INTERVAL == BUCKET_SEED_INTERVAL / 2 ? random.drawElement(List.of(0.4, 1.0)) : 0,
                 random.drawBoolean(0.3));
     }
 

@@ -17,6 +17,7 @@ import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.simulator.engine.SimulationContext;
+import org.nauset.simulator.fault.BucketFaults;
 import org.nauset.simulator.fault.ChangeSchedule;
 import org.nauset.simulator.fault.FaultSchedule;
 import org.nauset.simulator.inbox.SimulatedInboxReader;
@@ -63,6 +64,11 @@ final class SeededRun {
         if (options.hasFaults()) {
             FaultSchedule.scheduleFaults(cluster, configuration.faultPeriodMicros());
         }
+        boolean hasBucketFaults = options.hasFaults() && configuration.bucketProbability() > 0;
+        if (hasBucketFaults) {
+            BucketFaults.scheduleFaults(cluster, configuration.faultPeriodMicros());
+            BucketChecker.watchRetainedHeights(cluster);
+        }
         List<SimulatedInboxReader> inboxReaders = SimulatedInboxReader.startReaders(cluster);
         cluster.startValidators();
         ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
@@ -86,6 +92,10 @@ final class SeededRun {
         // Reads find damage, and the recovery must show that the scrub finds it too.
         inboxReaders.forEach(SimulatedInboxReader::stopCalls);
         new ProgressChecker(cluster, workload).waitUntilRecovered();
+        if (hasBucketFaults) {
+            BucketChecker.checkLongOutages(cluster);
+            new ProgressChecker(cluster, workload).waitUntilRecovered();
+        }
         services.forEach(DurableService::waitUntilAnswered);
         inboxReaders.forEach(SimulatedInboxReader::checkWholeInbox);
         cluster.stopValidators();
@@ -108,16 +118,25 @@ final class SeededRun {
                 configuration.spareCount(),
                 DelayModel.drawModel(validatorCount + configuration.spareCount(), random),
                 configuration.laneCapacityBytes(),
-                index -> ValidatorOptions.drawOptions(
-                        index,
-                        configuration.roundIntervalMillis(),
-                        keys.getGenesis(),
-                        configuration.retentionProbability(),
-                        configuration.archiveProbability(),
-                        configuration.hasAdversarialParents()
-                                ? new AdversarialParents(
-                                        index, keys.getGenesis().getQuorumSize(), parentSeed, random)
-                                : ParentOverride.NONE,
-                        random));
+                index -> addBucket(
+                        configuration,
+                        random,
+                        ValidatorOptions.drawOptions(
+                                index,
+                                configuration.roundIntervalMillis(),
+                                keys.getGenesis(),
+                                configuration.retentionProbability(),
+                                configuration.archiveProbability(),
+                                configuration.hasAdversarialParents()
+                                        ? new AdversarialParents(
+                                                index, keys.getGenesis().getQuorumSize(), parentSeed, random)
+                                        : ParentOverride.NONE,
+                                random)));
+    }
+
+    private static ValidatorOptions addBucket(
+            RunConfiguration configuration, SeededRandom random, ValidatorOptions options) {
+        double probability = configuration.bucketProbability();
+        return probability > 0 && random.drawBoolean(probability) ? options.addBucket(random) : options;
     }
 }

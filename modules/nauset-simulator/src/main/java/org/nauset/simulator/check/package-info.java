@@ -38,6 +38,7 @@
  *   <li>returned_envelopes: No own unit's envelopes stay open when a later unit's are queued again.
  *   <li>block_time: Both bounds on block time hold, each as long as its assumption has held. The lower one counts from
  *       the signing of each envelope.
+ *   <li>no_false_pruned: A validator with an object store gives up no height. It is checked every 100 ms.
  *   <li>bounded_memory: Retained units and pending bytes stay within their limits.
  *   <li><b>When the faults end.</b> kept_blocks: A validator with an archive or without retention still has every block
  *       that it stored durably, unless an injected fault destroyed a copy.
@@ -58,6 +59,8 @@
  *       journal decides its accepted keys without further calls.
  *   <li><b>Within 120 s more.</b> repaired_history: Every data and archive directory that should hold a *recoverable*
  *       block has an intact copy, as read offline.
+ *   <li>complete_bucket, true_claims: An object store has every block of its archive's directory, and a validator claims only
+ *       blocks that it can read. All stores then fail for 15 s, after which true_claims must hold, and the cluster recovers again.
  *   <li>durable_blocks, archive_indexes: Every validator serves the recoverable blocks that it retains, and its indexes
  *       find their entries.
  * </ul>

@@ -200,9 +200,8 @@ public final class SimulatedValidator {
         if (durableHeights.isEmpty() || disk.isCorrupted()) {
             return;
         }
-        LongRanges lostHeights = durableHeights
-                .subtract(disk.getData().readIntactHeights())
-                .subtract(disk.getArchive().readIntactHeights());
+        LongRanges lostHeights =
+                durableHeights.subtract(disk.getData().readIntactHeights()).subtract(disk.readArchivedHeights());
         if (!lostHeights.isEmpty()) {
             throw new InvariantViolation("kept_blocks", "validator=" + index + " has discarded heights=" + lostHeights);
         }

@@ -10,6 +10,8 @@ import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.storage.LogReader;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.Disk;
+import org.nauset.storage.file.FileKind;
 
 /** The file system of a data or archive directory, and its temporary faults. */
 public final class SimulatedVolume {
@@ -56,8 +58,33 @@ public final class SimulatedVolume {
 
     /** The blocks that an offline audit of this volume alone can read and verify. */
     public LongRanges readIntactHeights() {
+        SimulatedDisk copy = disk.createCopy();
         try {
-            LogReader reader = LogReader.open(settings, List.of(disk.createCopy()));
+            for (String name : listReleaseRecords()) {
+                copy.deleteFile(name);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return readIntactHeights(settings, List.of(copy));
+    }
+
+    LongRanges listReleasedNumbers() {
+        return LongRanges.ofValues(listReleaseRecords().stream()
+                .filter(name ->
+                        !disk.hasFile(name.replace(FileKind.RELEASE_RECORD.getSuffix(), FileKind.BLOCKS.getSuffix())))
+                .mapToLong(name -> Long.parseLong(name.substring(name.indexOf('/') + 1, name.indexOf('.')))));
+    }
+
+    List<String> listReleaseRecords() {
+        return disk.listAllFiles().stream()
+                .filter(name -> name.endsWith(FileKind.RELEASE_RECORD.getSuffix()))
+                .toList();
+    }
+
+    static LongRanges readIntactHeights(StoreSettings settings, List<Disk> disks) {
+        try {
+            LogReader reader = LogReader.open(settings, disks);
             return LongRanges.ofValues(
                     reader.readStoredHeights().streamValues().filter(height -> isIntact(reader, height)));
         } catch (StorageException unreadableDirectory) {

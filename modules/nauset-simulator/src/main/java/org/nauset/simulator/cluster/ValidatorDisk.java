@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.nauset.storage.LogStore;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.object.ObjectStorage;
 
 /** A validator's disk, the faults injected into it, and the operator's commands on it. */
 public final class ValidatorDisk {
@@ -40,6 +42,8 @@ public final class ValidatorDisk {
     /** Stays empty unless the settings have an archive. */
     private final SimulatedVolume archive;
 
+    private final @Nullable SimulatedBucket bucket;
+
     /** The blocks that this validator has stored and must keep, less those of which an injected fault destroyed a copy. */
     private LongRanges keptHeights = LongRanges.EMPTY;
 
@@ -51,7 +55,9 @@ public final class ValidatorDisk {
     ValidatorDisk(SeededRandom random, ValidatorOptions options) {
         this.random = random;
         timing = options.timing();
-        settings = options.storeSettings();
+        ObjectStorage storage = options.storeSettings().objectStorage();
+        bucket = storage == null ? null : (SimulatedBucket) storage.store();
+        settings = options.storeSettings().withObjectStorage(null);
         data = new SimulatedVolume(new SimulatedDisk(), settings, random);
         archive = new SimulatedVolume(
                 settings.archiveDisk() instanceof SimulatedDisk archiveDisk ? archiveDisk : new SimulatedDisk(),
@@ -71,6 +77,44 @@ public final class ValidatorDisk {
 
     public SimulatedVolume getArchive() {
         return archive;
+    }
+
+    public @Nullable SimulatedBucket findBucket() {
+        return bucket;
+    }
+
+    /** The intact blocks of the archive's directory and its object store. */
+    public LongRanges readArchivedHeights() {
+        return archive.readIntactHeights().unite(readBucketHeights());
+    }
+
+    /** The intact blocks of the copies that the archive reads: its local files, and the objects of the released ones. */
+    public LongRanges readPrimaryArchiveHeights() {
+        LongRanges releasedHeights = archive.listReleasedNumbers().expandValues(settings.fileBlockCount());
+        LongRanges objectHeights = bucket == null
+                ? LongRanges.EMPTY
+                : bucket.readIntactHeights(settings, key -> key.endsWith(".blocks.zst"));
+        return archive.readIntactHeights().unite(objectHeights.intersect(releasedHeights));
+    }
+
+    /** The blocks that an offline audit of the object store can read and verify once its outage has ended. */
+    public LongRanges readBucketHeights() {
+        return bucket == null ? LongRanges.EMPTY : bucket.readIntactHeights(settings, _ -> true);
+    }
+
+    /** Like {@link #readBucketHeights}, during the outage. */
+    public LongRanges readServedBucketHeights() {
+        return bucket == null ? LongRanges.EMPTY : bucket.readIntactHeights(settings, bucket::isServed);
+    }
+
+    public int countReleasedFiles() {
+        return archive.listReleaseRecords().size();
+    }
+
+    public void damageObjects(SimulatedBucket.Damage damage, int count) {
+        LongRanges intactHeights = readArchivedHeights();
+        Objects.requireNonNull(bucket).damageObjects(damage, count);
+        keptHeights = keptHeights.subtract(intactHeights.subtract(readArchivedHeights()));
     }
 
     public LongRanges getKeptHeights() {
@@ -192,7 +236,10 @@ public final class ValidatorDisk {
                 Runnable::run,
                 callbackExecutor,
                 fatalErrorHandler);
-        runningStore = LogStore.open(data.disk, settings, executors);
+        ObjectStorage storage = bucket == null
+                ? null
+                : bucket.createStorage(loop.createExecutor(() -> random.drawLogUniform(100, 20_000)));
+        runningStore = LogStore.open(data.disk, settings.withObjectStorage(storage), executors);
         return runningStore;
     }
 
@@ -229,7 +276,7 @@ public final class ValidatorDisk {
     private void restoreBackup(SimulatedDisk backup) {
         losePower();
         data.disk.rollBackTo(backup);
-        keptHeights = archive.readIntactHeights();
+        keptHeights = readArchivedHeights();
         replacementCount++;
         isCorrupted = false;
     }

@@ -22,6 +22,21 @@ public record ValidatorOptions(
         return new ValidatorOptions(settings, storeSettings, ProcessTiming.INSTANT, ParentOverride.NONE);
     }
 
+    /** Adds an archive with an object store. Most such validators get small segments and retention, so that they release files. */
+    public ValidatorOptions addBucket(SeededRandom random) {
+        StoreSettings bucketSettings = storeSettings
+                .withSegmentBytes(random.drawOneOf(4 << 10, 32 << 10))
+                .withRetention(
+                        random.drawBoolean(0.85)
+                                ? random.drawLogUniform(1 << 10, 64 << 10)
+                                : StoreSettings.UNLIMITED_RETENTION,
+                        new SimulatedDisk())
+                .withObjectStorage(new SimulatedBucket(random).createStorage(Runnable::run))
+                // The scrub charges 1 MiB for each of the tiny objects.
+                .withScrub(32 << 20, storeSettings.scrubPauseMillis());
+        return new ValidatorOptions(settings, bucketSettings, timing, parentOverride);
+    }
+
     /** Local settings differ between validators, because no block may depend on them. */
     public static ValidatorOptions drawOptions(
             int validatorIndex,

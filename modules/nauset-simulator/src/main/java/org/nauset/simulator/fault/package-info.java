@@ -18,6 +18,8 @@
  *       ended. (Not counted as a fault.)
  *   <li>Read errors; a flipped byte in old data or in the archive; a wiped, full, hung or unreadable archive. (Any set
  *       of validators.)
+ *   <li>In every eighth seed: lost, flipped and unreadable objects; an object store that is absent, fails all reads or random requests,
+ *       or hides its objects. (Any set of validators.)
  *   <li>Wipe, also of an absent member or with an old copy of the key directory; rollback to a backup, flipped byte
  *       anywhere in the data directory. (Within the fault budget.)
  *   <li>Permanent stop. (Within the fault budget.)

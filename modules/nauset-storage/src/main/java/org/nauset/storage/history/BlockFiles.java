@@ -194,16 +194,11 @@ final class BlockFiles implements Closeable {
         return staged;
     }
 
-    /** A damaged object stays in the store, so its unreadable blocks need not keep the others from being saved. */
     private void publishMergedFile(long number, StagedFile staged, LongRanges heights) throws IOException {
-        boolean isLost =
-                inventory != null && inventory.getDamagedNumbers().contains(number) && inventory.refreshFile(number);
         try (StagedFile merged = new StagedFile(files, FileKind.BLOCKS, number)) {
             for (long height : heights) {
                 BlockContent block = staged.readBlock(height);
-                if (block == null) {
-                    block = isLost ? tier.readBlock(height, BlockRecords::readVerifiedContent) : readForMerge(height);
-                }
+                block = block != null ? block : readForMerge(height);
                 if (block != null) {
                     merged.addBlock(block);
                 }
@@ -212,10 +207,18 @@ final class BlockFiles implements Closeable {
         }
     }
 
-    /** An unreadable block may be intact, so the file is not replaced without it. The next attempt fetches it too. Thread-safe. */
+    /**
+     * An unreadable block may be intact, so its file is not replaced without it. The next attempt fetches it too. Thread-safe.
+     *
+     * @return null for an unreadable block of a damaged object, which no merge replaces
+     */
+    @Nullable
     BlockContent readForMerge(long height) throws IOException {
         BlockContent block = tier.readBlock(height, BlockRecords::readVerifiedContent);
-        if (block == null) {
+        if (block == null
+                && (inventory == null
+                        || !inventory.getLostHeights().contains(height)
+                        || !inventory.refreshFile(getFileNumber(height)))) {
             throw new IOException("cannot read height=" + height + " to complete its file");
         }
         return block;

@@ -1,8 +1,10 @@
 package org.nauset.storage.history;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.MalformedException;
@@ -18,7 +20,6 @@ import org.nauset.storage.object.ObjectNames;
 import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.object.ObjectStore;
-import org.nauset.storage.object.PartialObject;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -213,8 +214,11 @@ final class ObjectArchiver {
         LongRanges heights = source.getArchiveHeights();
         conflictingNumbers = conflictingNumbers.intersect(
                 files.getFileNumbers(inventory.getBucketHeights()).unite(probe.getUnlistedNumbers()));
-        LongRanges restorations = files.getFileNumbers(
-                        inventory.getBucketHeights().subtract(heights).subtract(source.dataHeights()))
+        LongRanges restorations = files.getFileNumbers(inventory
+                        .getBucketHeights()
+                        .subtract(heights)
+                        .unite(inventory.getPartialHeights().intersect(inventory.getLostHeights()))
+                        .subtract(source.dataHeights()))
                 .intersect(files.getFileNumbers(requiredHeights));
         LongRanges awaitedNumbers = files.getFileNumbers(
                         requiredHeights.subtract(heights).subtract(context.unobtainableHeights))
@@ -278,6 +282,7 @@ final class ObjectArchiver {
         }
         if (inventory.getDamagedNumbers().contains(number)) {
             transfers.checkObject(heights, /* isReleased= */ false);
+            breaker.clearFailedRanges();
         }
         conflictingNumbers = conflictingNumbers.subtract(LongRanges.of(number));
         inventory.markIntact(heights);
@@ -295,20 +300,31 @@ final class ObjectArchiver {
         }
     }
 
+    /** Tries every object that has a lacking block, because any of them may be damaged. */
     private void restoreFile(long number, BlockFiles files) throws IOException {
-        LongRanges heights = files.getFileHeights(LongRanges.of(number));
-        if (!inventory.getObjectNumbers().contains(number)) {
-            for (PartialObject object : inventory.getPartialObjects()) {
-                LongRanges objectHeights = object.getHeights(context.settings.fileBlockCount());
-                if (object.number() == number
-                        && !files.getIndexedHeights(number).containsAll(objectHeights)) {
-                    transfers.restoreBlocks(objectHeights, files);
+        LongRanges fileHeights = files.getFileHeights(LongRanges.of(number));
+        List<LongRanges> candidates = Stream.concat(
+                        inventory.getObjectNumbers().contains(number) ? Stream.of(fileHeights) : Stream.empty(),
+                        inventory.getPartialObjects().stream()
+                                .filter(object -> object.number() == number)
+                                .map(object -> object.getHeights(context.settings.fileBlockCount())))
+                .toList();
+        IOException firstFailure = null;
+        for (LongRanges heights : candidates) {
+            try {
+                if (!files.getIndexedHeights(number)
+                        .subtract(inventory.getLostHeights())
+                        .containsAll(heights)) {
+                    transfers.restoreBlocks(heights, files);
+                    inventory.refreshFile(number);
+                    inventory.markIntact(heights);
                 }
+            } catch (IOException exception) {
+                firstFailure = firstFailure != null ? firstFailure : exception;
             }
-        } else {
-            transfers.restoreBlocks(heights, files);
-            inventory.markIntact(heights);
         }
-        inventory.refreshFile(number);
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
     }
 }

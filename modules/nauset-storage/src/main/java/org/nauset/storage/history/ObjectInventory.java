@@ -73,9 +73,13 @@ final class ObjectInventory {
 
     /** The heights that the objects' names promise. */
     LongRanges getBucketHeights() {
+        return expandNumbers(objectNumbers).unite(getPartialHeights());
+    }
+
+    LongRanges getPartialHeights() {
         return partialObjects.stream()
                 .map(object -> object.getHeights(fileBlockCount))
-                .reduce(expandNumbers(objectNumbers), LongRanges::unite);
+                .reduce(LongRanges.EMPTY, LongRanges::unite);
     }
 
     /** The files that have an object with exactly their part of archiveHeights. */

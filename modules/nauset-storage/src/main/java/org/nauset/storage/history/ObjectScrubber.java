@@ -155,15 +155,15 @@ final class ObjectScrubber {
             recordFailedRead(number, failure);
             return 0;
         }
-        inventory.markIntact(heights);
-        if (isReleased
-                && files.getTier()
-                        .getReadErrors()
-                        .getUnreadableHeights()
-                        .containsAny(heights.getFirst(), heights.getLast())) {
+        ReadErrors readErrors = files.getTier().getReadErrors();
+        if (inventory.getDamagedNumbers().contains(number)
+                || readErrors.getUnreadableHeights().containsAny(heights.getFirst(), heights.getLast())) {
             breaker.clearFailedRanges();
-            files.getTier().getReadErrors().clearHeights(heights);
         }
+        if (isReleased) {
+            readErrors.clearHeights(heights);
+        }
+        inventory.markIntact(heights);
         return sizeBytes;
     }
 }

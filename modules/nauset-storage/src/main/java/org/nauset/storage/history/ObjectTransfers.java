@@ -121,10 +121,12 @@ final class ObjectTransfers {
                 target.refreshIndex(number);
             }
             for (long height : objectHeights.unite(target.getIndexedHeights(number))) {
-                staged.addBlock(
-                        objectHeights.contains(height)
-                                ? new BlockContent(readValidBlock(cursor, rows.next()))
-                                : target.readForMerge(height));
+                BlockContent block = objectHeights.contains(height)
+                        ? new BlockContent(readValidBlock(cursor, rows.next()))
+                        : target.readForMerge(height);
+                if (block != null) {
+                    staged.addBlock(block);
+                }
             }
             staged.publishTo(target.getIndex());
         }

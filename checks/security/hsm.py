@@ -136,8 +136,10 @@ def check_outages(deployment: HsmDeployment) -> None:
         "the gateway warns",
         lambda: deployment.send_payment() != 200 and OUTAGE_WARNING in deployment.gateway.log_file.read_text(),
     )
+    wait_until("the gateway is not ready", lambda: not is_ready(deployment.gateway))
     hsm.set_fault("gateway", "")
     deployment.complete_payment()
+    wait_until("the gateway is ready", lambda: is_ready(deployment.gateway))
 
     hsm.set_fault("validator-0", "offline")
     wait_until("validator 0 is not ready", lambda: not is_ready(deployment.validators[0]))

@@ -51,6 +51,8 @@ spec:
             timeoutSeconds: 5
           {{- end }}
           env:
+            # Records a PIN that the HSM has rejected, so that restarts do not lock the token.
+            - {name: STATE_DIRECTORY, value: /var/lib/nauset/epochs}
             {{- range $name, $value := .Values.env }}
             - name: {{ $name | quote }}
               value: {{ $value | quote }}

@@ -3,6 +3,7 @@ package org.nauset.pkcs11;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -14,9 +15,11 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.nauset.protocol.file.ConfigException;
 
@@ -59,6 +62,14 @@ final class Pkcs11Library {
         }
     }
 
+    interface Operation<T> {
+        /** @param restartCount changes whenever all sessions have ended */
+        T runOperation(long restartCount) throws InterruptedException;
+    }
+
+    /** No call starts during this wait, so it is far shorter than a call's timeout. */
+    private static final long FINALIZATION_WAIT_MILLIS = 1000;
+
     /** The version, and the functions of PKCS#11 2.40. */
     private static final long FUNCTION_LIST_BYTES = 69 * Long.BYTES;
 
@@ -69,6 +80,8 @@ final class Pkcs11Library {
     private final MemorySegment functionList;
     /** PKCS#11 forbids C_Finalize during any other call. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private final Lock initializationLock = new ReentrantLock();
 
     private volatile boolean isInitialized;
     /** False if the application uses the library too, and has initialized it. */
@@ -94,28 +107,36 @@ final class Pkcs11Library {
         return LIBRARIES.computeIfAbsent(file.normalize(), Pkcs11Library::new);
     }
 
-    /** Runs operation while the library is initialized. Its argument changes whenever all sessions have ended. */
-    <T> T runInitialized(LongFunction<T> operation) {
-        lock.readLock().lock();
+    /** Runs operation while the library is initialized. */
+    <T> T runInitialized(Operation<T> operation) throws InterruptedException {
+        lock.readLock().lockInterruptibly();
         try {
             if (!isInitialized) {
                 initializeLibrary();
             }
-            return operation.apply(restartCount);
+            return operation.runOperation(restartCount);
         } finally {
             lock.readLock().unlock();
         }
     }
 
-    /** The libraries of some network HSMs connect only in C_Initialize, which the next operation then calls. */
-    void finalizeLibrary() {
-        lock.writeLock().lock();
+    /**
+     * The libraries of some network HSMs connect only in C_Initialize, which the next operation then calls.
+     *
+     * @return false, without an effect, if another call does not return
+     */
+    boolean finalizeLibrary() {
+        if (!Uninterruptibles.tryLockUninterruptibly(
+                lock.writeLock(), FINALIZATION_WAIT_MILLIS, TimeUnit.MILLISECONDS)) {
+            return false;
+        }
         try {
             if (isInitialized && mayFinalize) {
                 restartCount++;
                 tryFunction(Function.C_Finalize, 0L);
             }
             isInitialized = false;
+            return true;
         } finally {
             lock.writeLock().unlock();
         }
@@ -136,11 +157,12 @@ final class Pkcs11Library {
         }
     }
 
-    private synchronized void initializeLibrary() {
-        if (isInitialized) {
-            return;
-        }
+    private void initializeLibrary() throws InterruptedException {
+        initializationLock.lockInterruptibly();
         try (Arena arena = Arena.ofConfined()) {
+            if (isInitialized) {
+                return;
+            }
             long code =
                     tryFunction(Function.C_Initialize, arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, CKF_OS_LOCKING_OK, 0));
             if (code != 0 && code != Pkcs11Exception.ALREADY_INITIALIZED) {
@@ -148,6 +170,8 @@ final class Pkcs11Library {
             }
             mayFinalize |= code == 0;
             isInitialized = true;
+        } finally {
+            initializationLock.unlock();
         }
     }
 

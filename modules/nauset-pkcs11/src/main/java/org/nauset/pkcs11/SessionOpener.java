@@ -23,43 +23,68 @@ final class SessionOpener {
     private static final long CKF_TOKEN_INITIALIZED = 0x400;
     private static final long CKF_USER_PIN_FINAL_TRY = 0x20000;
     private static final int MAX_PIN_FILE_BYTES = 1024;
+    private static final long ABANDONMENT_POLL_MILLIS = 100;
 
     private record Slot(long id, Map<String, String> attributes, long flags) {}
 
     private final Pkcs11Library library;
     private final KeyUri.Token token;
-    private @Nullable String rejectedPin;
+    private final RejectedPinRecord rejectedPin;
+    /** The thread that may log in. Another replaces it once its caller has abandoned it. */
+    private @Nullable Thread loginThread;
 
     SessionOpener(Pkcs11Library library, KeyUri.Token token) {
         this.library = library;
         this.token = token;
+        rejectedPin = new RejectedPinRecord(token, System.getenv("STATE_DIRECTORY"));
+    }
+
+    /** One thread logs in at a time, so that concurrent calls do not each send a wrong PIN. */
+    Session openSession() throws InterruptedException {
+        acquireLoginLock();
+        try {
+            return logIn();
+        } finally {
+            releaseLoginLock();
+        }
+    }
+
+    private synchronized void acquireLoginLock() throws InterruptedException {
+        while (loginThread != null && !loginThread.isInterrupted()) {
+            wait(ABANDONMENT_POLL_MILLIS);
+        }
+        loginThread = Thread.currentThread();
+    }
+
+    private synchronized void releaseLoginLock() {
+        if (Thread.currentThread().equals(loginThread)) {
+            loginThread = null;
+            notifyAll();
+        }
     }
 
     /** A few wrong PINs lock a token, so a rejected one is not sent again, and the last attempt is left to the operator. */
-    synchronized Session openSession() {
+    private Session logIn() throws InterruptedException {
         String pin = readPin();
-        if (pin.equals(rejectedPin)) {
-            throw createPinFailure();
-        }
+        rejectedPin.checkPin(pin);
         Slot slot = findSlot();
         if ((slot.flags() & CKF_USER_PIN_FINAL_TRY) != 0) {
             throw new Pkcs11Exception("one more wrong PIN would lock the token; log in once with the HSM's own tool");
         }
         Session session = new Session(library, slot.id());
+        if (Thread.currentThread().isInterrupted()) {
+            session.closeSession();
+            throw new InterruptedException("another thread may hold the login lock");
+        }
         long code = session.tryLogin(pin.getBytes(StandardCharsets.UTF_8));
         if (code == 0) {
             return session;
+        } else if (code == Pkcs11Exception.PIN_INCORRECT) {
+            rejectedPin.recordRejection(pin);
         }
         session.closeSession();
-        if (code == Pkcs11Exception.PIN_INCORRECT) {
-            rejectedPin = pin;
-            throw createPinFailure();
-        }
+        rejectedPin.checkPin(pin);
         throw new Pkcs11Exception(Function.C_Login, code);
-    }
-
-    private Pkcs11Exception createPinFailure() {
-        return new Pkcs11Exception("the token has rejected the PIN in " + token.pinFile());
     }
 
     private String readPin() {

@@ -1,12 +1,14 @@
 package org.nauset.pkcs11;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.crypto.KeyUnavailableException;
@@ -24,56 +26,46 @@ final class SessionPool {
 
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    /** PKCS#11 cannot cancel a call. */
-    private static final long SILENCE_SECONDS = 5;
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    /** The first operation also connects, and nobody repeats it. */
+    private static final Duration FIRST_CALL_TIMEOUT = Duration.ofSeconds(60);
 
     private record IdleSession(Session session, long restartCount) {}
 
     private final KeyUri.Token token;
     private final Pkcs11Library library;
     private final SessionOpener opener;
+    private final Duration callTimeout;
+    private final CallExecutor executor = new CallExecutor();
     private final Deque<IdleSession> idleSessions = new ConcurrentLinkedDeque<>();
     private volatile boolean hasSucceeded;
     private volatile @Nullable Pkcs11Exception lastFailure;
     private long failureNanos;
     private long warningNanos;
 
-    private SessionPool(KeyUri.Token token) {
+    SessionPool(KeyUri.Token token, Duration callTimeout) {
         this.token = token;
+        this.callTimeout = callTimeout;
         library = Pkcs11Library.loadLibrary(token.moduleFile());
         opener = new SessionOpener(library, token);
     }
 
     static SessionPool getPool(KeyUri.Token token) {
-        return POOLS.computeIfAbsent(token, SessionPool::new);
+        return POOLS.computeIfAbsent(token, _ -> new SessionPool(token, CALL_TIMEOUT));
     }
 
     /**
      * Runs operation up to three times: in an idle session, in a new one, and after a restart of the library. A failed call may
-     * have had its effect, so operation must be idempotent.
+     * have had its effect, so operation must be idempotent. It is not repeated after a timeout, because it may still be running.
      */
     <T> T runOperation(Function<Session, T> operation) {
-        Future<?> warning = ForkJoinPool.commonPool()
-                .schedule(
-                        () -> LOGGER.warn(
-                                "The HSM {} has not answered within timeoutSeconds={}; the call waits for its library's timeout",
-                                token,
-                                SILENCE_SECONDS),
-                        SILENCE_SECONDS,
-                        TimeUnit.SECONDS);
-        try {
-            return runOrRecover(operation);
-        } finally {
-            warning.cancel(false);
-        }
-    }
-
-    private <T> T runOrRecover(Function<Session, T> operation) {
         if (lastFailure == null) {
             try {
-                return runInSession(operation);
+                return runWithTimeout(operation);
             } catch (Pkcs11Exception exception) {
                 LOGGER.debug("Replacing the sessions of {}: {}", token, exception.getMessage());
+            } catch (TimeoutException exception) {
+                throw handleTimeout(exception);
             }
         }
         return recoverAndRun(operation);
@@ -92,18 +84,63 @@ final class SessionPool {
             } catch (Pkcs11Exception exception) {
                 recordFailure(exception);
                 failure = exception;
+            } catch (TimeoutException exception) {
+                throw handleTimeout(exception);
             }
         }
-        throw new KeyUnavailableException("the HSM " + token + " is unavailable: " + failure.getMessage(), failure);
+        throw createUnavailableError(failure);
     }
 
-    private <T> T runWithRestart(Function<Session, T> operation) {
+    private <T> T runWithRestart(Function<Session, T> operation) throws TimeoutException {
         try {
-            return runInSession(operation);
+            return runWithTimeout(operation);
         } catch (Pkcs11Exception exception) {
-            library.finalizeLibrary();
-            return runInSession(operation);
+            if (!executor.runCall(getTimeout(), library::finalizeLibrary)) {
+                throw new Pkcs11Exception(
+                        exception.getMessage()
+                                + ", and a call that has not returned prevents a restart of the library; if this lasts, restart this process");
+            }
+            return runWithTimeout(operation);
         }
+    }
+
+    private <T> T runWithTimeout(Function<Session, T> operation) throws TimeoutException {
+        try {
+            return executor.runCall(getTimeout(), () -> runInSession(operation));
+        } catch (TimeoutException exception) {
+            discardIdleSessions();
+            throw exception;
+        }
+    }
+
+    private Duration getTimeout() {
+        return hasSucceeded ? callTimeout : FIRST_CALL_TIMEOUT;
+    }
+
+    /** They may share the connection that does not answer, so nobody waits until they are closed. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void discardIdleSessions() throws TimeoutException {
+        List<IdleSession> sessions = new ArrayList<>();
+        for (IdleSession idle; (idle = idleSessions.poll()) != null; ) {
+            sessions.add(idle);
+        }
+        if (!sessions.isEmpty()) {
+            executor.startCall(() -> library.runInitialized(restartCount -> {
+                sessions.removeIf(idle -> idle.restartCount() != restartCount);
+                sessions.forEach(idle -> idle.session().closeSession());
+                return sessions;
+            }));
+        }
+    }
+
+    private synchronized KeyUnavailableException handleTimeout(TimeoutException exception) {
+        Pkcs11Exception failure = new Pkcs11Exception(String.valueOf(exception.getMessage()));
+        recordFailure(failure);
+        return createUnavailableError(failure);
+    }
+
+    private KeyUnavailableException createUnavailableError(Pkcs11Exception failure) {
+        return new KeyUnavailableException("the HSM " + token + " is unavailable: " + failure.getMessage(), failure);
     }
 
     /** A failure before the first success ends the process's start, whose message names it. */
@@ -119,7 +156,7 @@ final class SessionPool {
         lastFailure = exception;
     }
 
-    private <T> T runInSession(Function<Session, T> operation) {
+    private <T> T runInSession(Function<Session, T> operation) throws InterruptedException {
         return library.runInitialized(restartCount -> {
             Session idle = pollSession(restartCount);
             Session session = idle != null ? idle : opener.openSession();

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SigningKey;
@@ -34,6 +38,7 @@ import org.nauset.protocol.key.SecretWrapper;
 class Pkcs11HsmTest {
     private static final Path LIBRARY_FILE = Path.of("/usr/lib/softhsm/libsofthsm2.so");
     private static final String PIN = "pin 7351";
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     private static final byte[] MESSAGE = "message".getBytes(StandardCharsets.UTF_8);
     private static final byte[] SEED = Arrays.copyOf(MESSAGE, 32);
 
@@ -138,6 +143,79 @@ class Pkcs11HsmTest {
         assertThatThrownBy(() -> hsm.findSigningKey(uri)).hasMessageContaining("tokenCount=0");
         Files.writeString(configFile, settings);
         assertThat(hsm.findSigningKey(uri)).isNull();
+    }
+
+    @Test
+    void sendsNoRejectedPinAfterARestart() throws Throwable {
+        writePin("wrong 7351");
+        AtomicInteger loginCount = new AtomicInteger();
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_Login, arguments -> {
+            loginCount.incrementAndGet();
+            return arguments;
+        })) {
+            for (int startIndex = 0; startIndex < 3; startIndex++) {
+                assertThatThrownBy(() -> new SessionPool(uri.token(), CALL_TIMEOUT).runOperation(session -> 1))
+                        .hasMessageContainingAll("rejected the PIN in", "delete " + directory);
+            }
+            assertThat(loginCount).hasValue(1);
+
+            writePin(PIN);
+            assertThat(new SessionPool(uri.token(), CALL_TIMEOUT).<Integer>runOperation(session -> 1))
+                    .isOne();
+        }
+    }
+
+    @Test
+    void recordsARejectedPinInTheStateDirectory(@TempDir Path stateDirectory) {
+        new RejectedPinRecord(uri.token(), stateDirectory + ":other").recordRejection(PIN);
+
+        assertThatThrownBy(() -> new RejectedPinRecord(uri.token(), stateDirectory.toString()).checkPin(PIN))
+                .hasMessageContaining("delete " + stateDirectory);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"C_SignInit", "C_Login", "C_GetSlotList"})
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void callThatDoesNotReturnBlocksNoOtherCall(Pkcs11Library.Function function) throws Throwable {
+        byte[] expected = hsm.importSigningKey(uri, SEED).sign(MESSAGE);
+        SessionPool pool = new SessionPool(uri.token(), CALL_TIMEOUT);
+        pool.runOperation(session -> 1);
+        library.finalizeLibrary();
+        AtomicInteger callCount = new AtomicInteger();
+        CompletableFuture<Void> reply = new CompletableFuture<>();
+
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, function, arguments -> {
+            if (callCount.getAndIncrement() == 0) {
+                // A native call keeps its thread's interrupt status, and ignores it.
+                while (!reply.isDone()) {
+                    Thread.onSpinWait();
+                }
+            }
+            return arguments;
+        })) {
+            try {
+                assertThatThrownBy(() -> pool.runOperation(session -> session.signMessage(uri, MESSAGE)))
+                        .isInstanceOf(KeyUnavailableException.class)
+                        .hasMessageContaining("has not returned within timeoutMillis");
+                assertThat(library.finalizeLibrary()).isFalse();
+                assertThat(signWithRetries(pool)).isEqualTo(expected);
+            } finally {
+                reply.complete(null);
+                while (!library.finalizeLibrary()) {
+                    Thread.onSpinWait();
+                }
+            }
+        }
+    }
+
+    private byte[] signWithRetries(SessionPool pool) throws InterruptedException {
+        while (true) {
+            try {
+                return pool.runOperation(session -> session.signMessage(uri, MESSAGE));
+            } catch (KeyUnavailableException _) {
+                Thread.sleep(KeyUnavailableException.RETRY_DELAY_MILLIS);
+            }
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.nauset.client.gateway;
 
+import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
 import org.nauset.client.internal.routing.RouterStatistics;
 
 /**
@@ -14,6 +16,7 @@ import org.nauset.client.internal.routing.RouterStatistics;
  * @param linkCount the connections that are open or being opened
  * @param latencyMillis the moving average of the time from sending an envelope to its receipt
  * @param isAwaitingCredit true while an instruction waits, and most of the validators that were asked report a shortage of credit
+ * @param keyError why an envelope waits for its signature, if the last call of a remote key has failed
  */
 public record GatewayStatistics(
         int inFlightCount,
@@ -24,7 +27,8 @@ public record GatewayStatistics(
         int primaryValidatorIndex,
         int linkCount,
         long latencyMillis,
-        boolean isAwaitingCredit) {
+        boolean isAwaitingCredit,
+        @Nullable ClientException keyError) {
     static GatewayStatistics create(int inFlightCount, int inFlightLimit, long refusedCount, RouterStatistics router) {
         return new GatewayStatistics(
                 inFlightCount,
@@ -35,6 +39,7 @@ public record GatewayStatistics(
                 router.primaryValidatorIndex(),
                 router.linkCount(),
                 router.latencyMillis(),
-                router.isAwaitingCredit());
+                router.isAwaitingCredit(),
+                router.keyError());
     }
 }

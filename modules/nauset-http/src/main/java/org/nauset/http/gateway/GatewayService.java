@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.ClientException;
 import org.nauset.gateway.DurableGateway;
 import org.nauset.gateway.DurableStatus;
 import org.nauset.gateway.DurableStatus.Phase;
@@ -49,10 +50,13 @@ public final class GatewayService implements HttpService {
     @Override
     public Health getHealth() {
         DurableStatus status = gateway.getStatus();
+        ClientException keyError =
+                status.gateway() == null ? null : status.gateway().keyError();
         return new Health(
                 status.phase() != Phase.CLOSED,
-                status.phase() == Phase.ACTIVE,
-                status.phase().name().toLowerCase(Locale.ROOT) + ": " + status.detail());
+                status.phase() == Phase.ACTIVE && keyError == null,
+                status.phase().name().toLowerCase(Locale.ROOT) + ": "
+                        + (keyError == null ? status.detail() : keyError.getMessage()));
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.file.ConfigException;
 
 /**
- * Keys that never leave a hardware security module. Thread-safe. Every call blocks, restores a lost connection if it can, and
+ * Keys that never leave a hardware security module. Thread-safe. Every call blocks up to a timeout, restores a lost connection if it can, and
  * otherwise throws {@link KeyUnavailableException}.
  */
 public interface Hsm {

@@ -160,9 +160,10 @@ public record ServiceStatus(
         }
         ApiError stalenessError = findStalenessError(checkpointTimeoutMillis);
         return stalenessError == null && core.maintenance().hasStoppedSigning()
-                ? createUnavailableError("this validator has stopped signing at lastSignedRound="
-                        + core.lastSignedRound() + ", quorumRound=" + core.quorumRound()
-                        + "; its peer connections may be slow or unstable, or its disk may not complete an fsync")
+                ? createUnavailableError(
+                        "this validator has stopped signing at lastSignedRound="
+                                + core.lastSignedRound() + ", quorumRound=" + core.quorumRound()
+                                + "; its peer connections may be slow or unstable, its HSM may be unavailable, or its disk may not complete an fsync")
                 : stalenessError;
     }
 

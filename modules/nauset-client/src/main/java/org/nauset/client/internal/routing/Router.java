@@ -320,6 +320,7 @@ public final class Router {
                 pool.getLinks().size(),
                 timing.getLatencyMillis(),
                 needsLink() && requester.isAwaitingCredit(),
+                sender.getKeyError(),
                 findLastError());
     }
 

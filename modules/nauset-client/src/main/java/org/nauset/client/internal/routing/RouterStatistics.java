@@ -11,4 +11,5 @@ public record RouterStatistics(
         int linkCount,
         long latencyMillis,
         boolean isAwaitingCredit,
+        @Nullable ClientException keyError,
         @Nullable ClientException lastError) {}

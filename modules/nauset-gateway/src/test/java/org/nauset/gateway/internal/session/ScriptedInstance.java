@@ -189,7 +189,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public GatewayStatistics getStatistics() {
-        return new GatewayStatistics(0, 1000, 0, 0, 0, 0, 1, 0, isAwaitingCredit);
+        return new GatewayStatistics(0, 1000, 0, 0, 0, 0, 1, 0, isAwaitingCredit, null);
     }
 
     @Override

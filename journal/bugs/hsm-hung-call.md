@@ -1,0 +1,17 @@
+# One HSM call that does not return stops all signing
+
+**Found by.** An independent test.
+
+**How it showed.** After one `C_Sign` hung, a gateway answered 202 to every payment while `/readyz` answered 200, and a validator stopped signing and blamed its peers or its disk.
+
+**Cause.** `SessionPool` called the library on the caller's thread, without a timeout. Envelopes are sent in order, and a token's signature is shared, so all later work waited.
+A hung call also held the login monitor, or the read lock that `C_Finalize` waits for, and a waiting `C_Finalize` blocked every new call.
+
+**Fix.** Every operation runs on a thread of `CallExecutor`, which its caller abandons after 10 s (60 s before the first success). The result is a `KeyUnavailableException`, which all callers already repeat.
+The idle sessions are discarded with it. No lock outlasts an abandoned thread: the login lock passes on, and the restart of the library is skipped. The gateway's `/readyz` fails while an envelope waits for a failed key.
+
+**Rejected.** `C_Finalize` or `C_CloseSession` beside the hung call: PKCS#11 leaves both undefined. Repeating the operation within the same call: the first may still generate a key.
+
+**Cost.** A thread hand-off per HSM operation. An HSM that needs over 10 s for every signature counts as unavailable. A library that reconnects only in `C_Initialize`, and has a call that never returns, needs a restart of the process, which the warning says.
+
+**Test.** `Pkcs11HsmTest.callThatDoesNotReturnBlocksNoOtherCall`, and the gateway's readiness in `checks/security/hsm.py`.

@@ -73,7 +73,7 @@ documented exit for a database error at the start only in a process's first step
 
 **Later: hostile links.** With them on half of the gateway keys, 7 of 383 seeds stalled. The five that were read stalled in the replay at ordinal 0, and the one that was traced had the
 same cause: pruned receipts, two stopped validators of seven, and two that ignored the gateway. Skipping receipts after f + 1 answers would end the stall, but would turn a
-slow archive into a week of refused keys. So a gateway key now gets hostile links or pruned receipts, and liars within the budget cover both together.
+slow archive into a week of refused keys. So a gateway key now gets hostile links or pruned receipts, and liars within the budget cover both together. [A later fix](bugs/replay-stalls-without-quorum.md) replaces this.
 
 ## The pause of an upgrade
 

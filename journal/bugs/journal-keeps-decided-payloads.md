@@ -10,3 +10,5 @@
 connection was rejected, because it would fail the journal's open transaction.
 
 **Test.** `SqliteGatewayTest.fileOfAStoppedInstanceHasNoDecidedPayload`.
+
+**Cost.** None in CPU time: 40,000 payloads of 1,000 bytes in steps of 100 took 34 to 39 µs each on the journal's thread, against 35 to 40 µs without it, in four alternating runs on a busy machine. Disk writes were not measured.

@@ -29,6 +29,9 @@ final class RetainedOrdinalSearch {
     /** After a quorum has finished, the time for the other validators, which may be reading an archive. */
     private static final long STRAGGLER_TIMEOUT_MILLIS = 5000;
 
+    /** The same after f + 1 validators have delivered a receipt, if the others ignore the gateway. The caller may ask again later. */
+    private static final long QUORUM_TIMEOUT_MILLIS = 15_000;
+
     private final GatewayPorts ports;
     private final Listener listener;
     private final Runnable eventHandler;
@@ -39,7 +42,7 @@ final class RetainedOrdinalSearch {
 
     private @Nullable StatusQuery query;
     private long prunedOrdinal;
-    /** Long.MAX_VALUE until a quorum has finished. */
+    /** Long.MAX_VALUE until enough validators have finished. */
     private long deadlineMillis;
 
     RetainedOrdinalSearch(GatewayPorts ports, Listener listener, Runnable eventHandler) {
@@ -84,6 +87,19 @@ final class RetainedOrdinalSearch {
             if (finished.size() == bisections.size() || nowMillis >= deadlineMillis) {
                 finishSearch(finished, query.committee.getFaultBound());
                 return nowMillis;
+            }
+        } else {
+            // Without a quorum, a liar's claim could be the result, so only receipts count.
+            List<Bisection> proven =
+                    finished.stream().filter(bisection -> bisection.hasReceipt).toList();
+            if (proven.size() > query.committee.getFaultBound()) {
+                deadlineMillis = Math.min(deadlineMillis, nowMillis + QUORUM_TIMEOUT_MILLIS);
+                if (nowMillis >= deadlineMillis) {
+                    finishSearch(proven, query.committee.getFaultBound());
+                    return nowMillis;
+                }
+            } else {
+                deadlineMillis = Long.MAX_VALUE;
             }
         }
         return Math.min(dueMillis, deadlineMillis);

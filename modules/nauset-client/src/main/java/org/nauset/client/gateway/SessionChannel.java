@@ -30,7 +30,7 @@ public final class SessionChannel implements AutoCloseable {
         default void handleDelivery(long ordinal, Delivery delivery) {}
 
         /**
-         * A quorum has deleted the next receipt, and no other validator delivers it. The stream continues at the first retained
+         * More than f validators have deleted the next receipt, and no other one delivers it in time. The stream continues at the first retained
          * ordinal, or else with the next new entry.
          *
          * @param includesRevocation true if the key is revoked and no later receipt is retained, so that nothing follows

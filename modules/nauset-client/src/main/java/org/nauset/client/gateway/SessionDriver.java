@@ -22,6 +22,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** Runs one {@link SessionChannel} on its ports. */
 final class SessionDriver extends AbstractGatewayDriver {
+    /** Exceeds the time in which the router learns from a quorum that a receipt is pruned. */
+    private static final long RECEIPT_TIMEOUT_MILLIS = 20_000;
+
     private final SessionChannel.Listener listener;
     private final int maxInFlightCount;
     private final long fromOrdinal;
@@ -48,6 +51,12 @@ final class SessionDriver extends AbstractGatewayDriver {
     private boolean isRevoked;
     private boolean hasReadFromStart;
 
+    /** Since when validators have reported a session beyond the receipts, without a further receipt; or Long.MAX_VALUE. */
+    private long stallMillis = Long.MAX_VALUE;
+
+    /** Whether the search runs beside the router, which has no quorum's answer. */
+    private boolean isSearchTentative;
+
     SessionDriver(GatewayPorts ports, GatewaySettings settings, long fromOrdinal, SessionChannel.Listener listener) {
         super(ports, settings, fromOrdinal);
         this.listener = listener;
@@ -55,7 +64,7 @@ final class SessionDriver extends AbstractGatewayDriver {
         maxInFlightCount = settings.maxInFlightInstructions();
         inFlightLimit = maxInFlightCount;
         hasReadFromStart = fromOrdinal == 0;
-        sessionIdPoll = new SessionIdPoll(ports, listener::handleSessionId, this::handleEvent);
+        sessionIdPoll = new SessionIdPoll(ports, this::handleSessionId, this::handleEvent);
         ordinalSearch = new RetainedOrdinalSearch(ports, this::handleRetainedOrdinal, this::handleEvent);
     }
 
@@ -129,6 +138,11 @@ final class SessionDriver extends AbstractGatewayDriver {
         if (isClosed()) {
             return;
         }
+        stallMillis = Long.MAX_VALUE;
+        if (isSearchTentative) {
+            isSearchTentative = false;
+            ordinalSearch.stopSearch();
+        }
         EntryLeaf leaf = receipt.leaf();
         SessionStart start = leaf.attributes().getSessionStart();
         if (start != null) {
@@ -154,6 +168,7 @@ final class SessionDriver extends AbstractGatewayDriver {
     @Override
     public void handlePrunedOrdinal(ClientException error) {
         router.pauseReceipts();
+        isSearchTentative = false;
         ordinalSearch.startSearch(router.getNextOrdinal());
     }
 
@@ -206,6 +221,19 @@ final class SessionDriver extends AbstractGatewayDriver {
         return id.number() >= newestSessionNumber && !isRevoked;
     }
 
+    /** If more than f validators are silent towards the gateway, the router waits for ever for a receipt that the others have pruned. */
+    private void handleSessionId(SessionId reportedId) {
+        if (isPaused || ordinalSearch.isRunning() || reportedId.number() <= newestSessionNumber) {
+            stallMillis = Long.MAX_VALUE;
+        } else if (stallMillis == Long.MAX_VALUE) {
+            stallMillis = ports.getMillis();
+        } else if (ports.getMillis() - stallMillis >= RECEIPT_TIMEOUT_MILLIS) {
+            isSearchTentative = true;
+            ordinalSearch.startSearch(router.getNextOrdinal());
+        }
+        listener.handleSessionId(reportedId);
+    }
+
     private void handleSessionStart(SessionStart start, Receipt receipt) {
         newestSessionNumber = start.sessionId().number();
         closedSequences.add(Range.lessThan(start.firstSequence()));
@@ -232,7 +260,7 @@ final class SessionDriver extends AbstractGatewayDriver {
 
     private void continueReceipts(long ordinal) {
         router.restartReceipts(ordinal);
-        if (isPaused || ordinalSearch.isRunning()) {
+        if (isPaused || (ordinalSearch.isRunning() && !isSearchTentative)) {
             router.pauseReceipts();
         }
     }

@@ -217,6 +217,21 @@ final class SessionChannelTest {
     }
 
     @Test
+    void skipsPrunedReceiptsWithoutAQuorum() {
+        cluster.openSession(0);
+        cluster.openSession(0);
+        cluster.getValidators().forEach(validator -> validator.setFirstRetainedPosition(1));
+        cluster.getValidator(2).crash();
+        cluster.getValidator(3).crash();
+
+        openChannel(0);
+
+        waitUntil(() -> !leaves.isEmpty());
+        assertThat(prunedReports).containsExactly(false);
+        assertThat(leaves).extracting(EntryLeaf::ordinal).containsExactly(1L);
+    }
+
+    @Test
     void reportsAPrunedRevocation() {
         cluster.openSession(0);
         revokeKey();

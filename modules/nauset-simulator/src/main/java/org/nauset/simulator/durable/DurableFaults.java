@@ -112,11 +112,8 @@ final class DurableFaults {
                 switchSite(createEmptySite());
             }
             case PRUNING -> {
-                // Only a quorum can show that receipts are pruned, and with hostile links fewer validators may answer.
-                if (!access.hasHostileLinks) {
-                    checker.recordCause(Cause.PRUNING);
-                    access.pruneReceipts();
-                }
+                checker.recordCause(Cause.PRUNING);
+                access.pruneReceipts();
             }
             case REVOCATION -> access.submitRevocation();
         }

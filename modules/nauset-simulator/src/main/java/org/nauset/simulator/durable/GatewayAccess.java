@@ -27,8 +27,6 @@ final class GatewayAccess {
     final LedgerChecker ledger;
     final List<ClientApi> validators;
     final SimulatedPorts ports;
-    /** If so, f validators ignore the gateway, in addition to the fault budget. */
-    final boolean hasHostileLinks;
 
     private final SimulatedCluster cluster;
     private final SigningContext signingContext;
@@ -52,7 +50,8 @@ final class GatewayAccess {
         signingContext = cluster.getKeys().clusterContext().getSigningContext();
         model = ledger.registerClient(identity);
         retainedOrdinals = new long[validators.size()];
-        hasHostileLinks = context.random().drawBoolean(0.25);
+        // If so, f validators ignore the gateway, in addition to the fault budget.
+        boolean hasHostileLinks = context.random().drawBoolean(0.25);
         ports = new SimulatedPorts(
                 context,
                 cluster.getKeys(),

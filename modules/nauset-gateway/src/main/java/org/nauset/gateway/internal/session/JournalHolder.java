@@ -40,11 +40,17 @@ final class JournalHolder implements AutoCloseable {
     private final SessionOpener opener;
     private final SuspensionDetector suspensionDetector;
     private final ConflictingRequests conflictingRequests;
-    private final ClusterChannel channel;
+    private final Runnable wakeUpHandler;
     private final PrunedRangeReader prunedRangeReader;
     private final OversizedRows oversizedRows;
 
+    private ClusterChannel channel;
     private SessionState state = SessionState.OPENING;
+
+    /** Null unless the replay is beyond the key retention, and looks ahead. */
+    private @Nullable ExpiredEntrySearch expiredEntrySearch;
+
+    private boolean hasSearchedExpiredEntries;
     /** Describes the entry by which another process has used the gateway key. */
     private @Nullable String foreignEntry;
 
@@ -58,6 +64,7 @@ final class JournalHolder implements AutoCloseable {
     JournalHolder(InstanceContext context, HeldJournal journal, Runnable wakeUpHandler) throws JournalException {
         this.context = context;
         this.journal = journal;
+        this.wakeUpHandler = wakeUpHandler;
         table = new PendingTable(journal.readPendingRows());
         records = new KeyRecords(context, journal, table);
         opener = new SessionOpener(context);
@@ -89,6 +96,7 @@ final class JournalHolder implements AutoCloseable {
             throw new IllegalStateException(
                     foreignEntry + " is not from this journal; another process has used the gateway key");
         }
+        skipExpiredEntries();
         boolean maySendRows = state == SessionState.OPEN && oversizedRows.tryCancelRows();
         boolean hasMorePrunedReceipts = state != SessionState.OPENING && prunedRangeReader.runStep();
         records.writeChanges();
@@ -131,6 +139,7 @@ final class JournalHolder implements AutoCloseable {
     @Override
     public void close() {
         prunedRangeReader.close();
+        endExpiredEntrySearch();
         if (!state.isRevoked()) {
             channel.close();
         }
@@ -160,6 +169,18 @@ final class JournalHolder implements AutoCloseable {
         records.advanceOrdinal(receipt, prunedEndMillis);
         prunedEndMillis = Long.MAX_VALUE;
         opener.recordProgress();
+        if (!records.getRetention().isExpired(receipt)) {
+            endExpiredEntrySearch();
+        } else if (!hasSearchedExpiredEntries && state == SessionState.OPENING) {
+            hasSearchedExpiredEntries = true;
+            // An entry decides a pending row however old it is.
+            long endOrdinal = table.listKeys().stream()
+                    .mapToLong(pending -> pending.row.minOrdinal())
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            expiredEntrySearch =
+                    new ExpiredEntrySearch(context, records.getRetention(), leaf.ordinal(), endOrdinal, wakeUpHandler);
+        }
         if (leaf.kind() == EntryKind.OPEN_SESSION) {
             handleSessionStart(Objects.requireNonNull(leaf.attributes().getSessionStart()));
         } else if (leaf.kind() == EntryKind.REVOCATION) {
@@ -171,6 +192,31 @@ final class JournalHolder implements AutoCloseable {
             foreignEntry = "sequence=" + leaf.sequence() + " at position=" + leaf.position();
         } else if (leaf.kind().usesGatewaySequence() && leaf.format() == WireFormat.V1) {
             records.recordEarlierReceipt(receipt);
+        }
+    }
+
+    /** Continues the replay on a new channel, after the result of the search. */
+    private void skipExpiredEntries() {
+        if (expiredEntrySearch == null || (state == SessionState.OPENING && !expiredEntrySearch.runStep())) {
+            return;
+        }
+        Receipt lastExpired = expiredEntrySearch.findResult();
+        endExpiredEntrySearch();
+        if (state == SessionState.OPENING
+                && lastExpired != null
+                && lastExpired.leaf().ordinal() >= records.getNextOrdinal()) {
+            records.skipExpiredEntries(lastExpired);
+            opener.abandonAttempt();
+            channel.close();
+            channel = context.cluster().openChannel(records.getNextOrdinal(), wakeUpHandler);
+            prunedEndMillis = Long.MAX_VALUE;
+        }
+    }
+
+    private void endExpiredEntrySearch() {
+        if (expiredEntrySearch != null) {
+            expiredEntrySearch.close();
+            expiredEntrySearch = null;
         }
     }
 

@@ -100,12 +100,18 @@ final class KeyRecords {
         if (leaf.ordinal() > nextOrdinal) {
             LOGGER.warn(
                     "The validators have pruned the receipts from ordinal={} to {}", nextOrdinal, leaf.ordinal() - 1);
-            skippedEntries = new UnknownEntries(
-                    skippedEntries == null ? nextOrdinal : skippedEntries.ordinal(),
-                    leaf.ordinal(),
-                    Math.min(prunedEndMillis, KeyRetention.getBlockMillis(receipt)));
+            skipEntries(leaf.ordinal(), Math.min(prunedEndMillis, KeyRetention.getBlockMillis(receipt)));
         }
         nextOrdinal = leaf.ordinal() + 1;
+    }
+
+    /** The entries up to lastExpired count as pruned. */
+    void skipExpiredEntries(Receipt lastExpired) {
+        LOGGER.info(
+                "Skipping the receipts from ordinal={} to {}, which are beyond the key retention",
+                nextOrdinal,
+                lastExpired.leaf().ordinal());
+        skipEntries(lastExpired.leaf().ordinal() + 1, retention.computeFinalMillis(lastExpired));
     }
 
     /**
@@ -268,6 +274,12 @@ final class KeyRecords {
                 unreadEntries.getUnattributedEntries(),
                 unreadEntries.listPrunedRanges(),
                 revocation));
+    }
+
+    private void skipEntries(long endOrdinal, long endMillis) {
+        skippedEntries = new UnknownEntries(
+                skippedEntries == null ? nextOrdinal : skippedEntries.ordinal(), endOrdinal, endMillis);
+        nextOrdinal = endOrdinal;
     }
 
     /** A receipt that is read again replaces neither its own outcome nor that of a later use of its key. */

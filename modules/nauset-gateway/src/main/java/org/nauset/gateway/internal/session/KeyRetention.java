@@ -40,6 +40,11 @@ final class KeyRetention {
                 - context.keyRetention().toMillis();
     }
 
+    /** Whether the retention that receipt has started is over, whatever outage has followed its block. */
+    boolean isExpired(Receipt receipt) {
+        return computeFinalMillis(receipt) < computeStartMillis();
+    }
+
     Instant computeEndTime(long decidedMillis) {
         return Instant.ofEpochMilli(decidedMillis).plus(context.keyRetention());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,38 @@ class KeyReuseTest extends ScriptedFixture {
         empty.openSession();
 
         assertThat(payKey(empty, "a", "rent")).isNotEqualTo(receipt);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaySkipsTheExpiredEntriesThatPrecedeEveryPendingRow(boolean hasPendingRow) throws JournalException {
+        first.openSession();
+        payKey(first, "other", "pay");
+        int expiredCount = 20 * ExpiredEntrySearch.MIN_DISTANCE;
+        IntStream.range(0, expiredCount / 2).forEach(index -> payKey(first, "early-" + index, "pay"));
+        first.submit("pending", "pay");
+        MemoryDatabase backup = database.createCopy();
+        Receipt pendingReceipt = ledger.orderRow(first.sentRows.get(first.sentRows.size() - 1));
+        IntStream.range(0, expiredCount / 2).forEach(index -> payKey(first, "late-" + index, "pay"));
+        int expiredEndOrdinal = ledger.receipts.size();
+        skipTime(4 * RETENTION_MILLIS, first);
+        Receipt retainedReceipt = payKey(first, "retained", "pay");
+        database.restoreCopy(hasPendingRow ? backup : database.createCopy());
+        damageJournal(/* isHeaderDamaged= */ true);
+
+        ScriptedInstance second = restartInstance(first);
+        second.runStep();
+        second.readReceipts(1);
+        runCluster(10 * ExpiredEntrySearch.PROBE_TIMEOUT_MILLIS, second);
+
+        long endOrdinal = hasPendingRow ? pendingReceipt.leaf().ordinal() : expiredEndOrdinal;
+        assertThat((long) second.nextOrdinal).isBetween(endOrdinal - ExpiredEntrySearch.MIN_DISTANCE, endOrdinal);
+        second.openSession();
+        assertThat(getOutcome(second.submit("retained", "pay")).receipt()).isEqualTo(retainedReceipt);
+        if (hasPendingRow) {
+            assertThat(getOutcome(second.submit("pending", "pay")).receipt()).isEqualTo(pendingReceipt);
+        }
+        payKey(second, "new", "pay");
     }
 
     @Test

@@ -55,7 +55,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     private final RequestSecret secret;
     private final List<ClusterEvent> events = new ArrayList<>();
     private @Nullable BlockHeader verifiedHeader;
-    private int nextOrdinal;
+    int nextOrdinal;
     private boolean isChannelOpen;
 
     ScriptedInstance(ScriptedLedger ledger, MemoryDatabase database, RequestSecret secret, LongSupplier nonceSource) {

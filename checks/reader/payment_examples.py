@@ -69,6 +69,19 @@ class BankTest(unittest.TestCase):
         self.bank.process_inbox()
         self.assertEqual(self.list_statement(), [("a", "open", 0)])
 
+    def test_reference_belongs_to_one_order(self):
+        self.bank.save_order("a", 1, "bob", 5, 60)
+        self.bank.save_order("a", 1, "bob", 5, 70)
+        self.assertRaisesRegex(SystemExit, "another payee", self.bank.save_order, "a", 1, "bob", 6, 60)
+
+    def test_undeliverable_answer_is_repeated_with_a_new_key(self):
+        payment = create_entry(3, json.dumps(PAYMENT | {"payer": 1, "payee": 0}), 1)
+        self.reader.side_effect = [create_page(payment), create_page(watermark=LATE_MILLIS)]
+        self.gateway.side_effect = [{"status": "undeliverable"}, {"status": "final"}]
+        self.bank.process_inbox()
+        paths = [call.args[1] for call in self.gateway.call_args_list]
+        self.assertEqual(paths, ["/v1/instructions/answer:3", "/v1/instructions/answer:3:1"])
+
     def test_database_belongs_to_one_inbox(self):
         self.reader.side_effect = [create_page(stream="ab/inbox/1"), create_page(), create_page()]
         self.assertRaisesRegex(SystemExit, "expected the inbox of member_index=0", self.bank.process_inbox)

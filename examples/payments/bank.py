@@ -2,6 +2,7 @@
 """A bank that pays and answers through its HTTP gateway and reader. Each command may be killed and repeated."""
 
 import argparse
+import itertools
 import json
 import logging
 import sqlite3
@@ -57,6 +58,9 @@ class Bank:
                 "INSERT INTO orders VALUES (?, ?, ?, ?, 'saved', NULL) ON CONFLICT DO NOTHING",
                 (reference, self.customer, cents, json.dumps(message).encode()),
             )
+        (saved_payload,) = self.database.execute("SELECT payload FROM orders WHERE reference = ?", (reference,)).fetchone()
+        if json.loads(saved_payload) | {"answer_by": message["answer_by"]} != message:
+            raise SystemExit(f"reference={reference} belongs to an order with another payee, account or amount")
 
     def submit_orders(self) -> None:
         for reference, payload, outcome in self.database.execute(
@@ -96,7 +100,12 @@ class Bank:
             message = {"kind": kind, "payer": payer, "payee": self.member_index, "payment_position": position}
             payload = json.dumps(message).encode()
             try:
-                self.gateway.submit_message(f"answer:{position}", payload, rulebook.list_parties(message), answer_by)
+                # An answer that was sealed for a retired key is not in the order, and needs a new idempotency key.
+                for attempt in itertools.count():
+                    key = f"answer:{position}:{attempt}" if attempt else f"answer:{position}"
+                    reply = self.gateway.submit_message(key, payload, rulebook.list_parties(message), answer_by)
+                    if reply["status"] != "undeliverable":
+                        break
             except RefusalError as error:
                 # For example, the payer has left the consortium. Its payment will time out.
                 logging.warning("position=%d cannot be answered: %s", position, error)

@@ -25,6 +25,7 @@ import org.nauset.protocol.grpc.ForkProofs;
 import org.nauset.protocol.grpc.GatewayRegistration;
 import org.nauset.protocol.grpc.GetForkProofsRequest;
 import org.nauset.protocol.grpc.GetGatewayRequest;
+import org.nauset.protocol.grpc.GetInboxHeadRequest;
 import org.nauset.protocol.grpc.GetReconfigurationRequest;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.ReconfigurationStatus;
@@ -122,6 +123,16 @@ public final class ClusterClient implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** For a reader: throws unless a validator serves its member's inbox, as it does also after the member's removal. */
+    public void probeInbox() {
+        CallbackGuard.checkMayBlock("A ClusterClient query");
+        caller.callAnyValidator(
+                connection -> connection.callUnary(
+                        NausetGrpc.getGetInboxHeadMethod(), GetInboxHeadRequest.getDefaultInstance(), CALL_TIMEOUT),
+                CALL_TIMEOUT,
+                "no validator serves the inbox");
     }
 
     /** For a member: gives the validator the approvals in a start or cancel record. */

@@ -1,18 +1,20 @@
 package org.nauset.client.sealing;
 
 import java.time.Duration;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
-import org.nauset.client.reader.EntryBlock;
-import org.nauset.client.reader.EntryReader;
-import org.nauset.client.reader.HistoryClient;
+import org.nauset.client.internal.query.HistoryCaller;
+import org.nauset.client.internal.transport.ValidatorConnection;
+import org.nauset.protocol.api.ApiMessages;
+import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
-import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindEntryRequest;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.sealing.Disclosure;
 import org.nauset.protocol.sealing.Keyring;
 
@@ -20,10 +22,12 @@ import org.nauset.protocol.sealing.Keyring;
 public final class Disclosures {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
+    private record VerifiedEntry(Receipt receipt, Bytes payload) {}
+
     private Disclosures() {}
 
     /**
-     * Blocks. The sender's member can disclose an entry as well as a recipient.
+     * Blocks. The sender's member can disclose an entry as well as a recipient, also after its removal.
      *
      * @param credentials a reader's
      * @throws ClientException NOT_FOUND or PRUNED for position, or UNAVAILABLE
@@ -31,11 +35,10 @@ public final class Disclosures {
      */
     public static Disclosure fetchDisclosure(
             ClientContext context, Credentials credentials, Keyring keyring, long position) {
-        Receipt receipt;
-        try (HistoryClient history = new HistoryClient(context, credentials)) {
-            receipt = history.fetchReceipt(position);
+        try (HistoryCaller caller = new HistoryCaller(context, credentials)) {
+            VerifiedEntry entry = caller.findValue(connection -> requestEntry(context, connection, position));
+            return createDisclosure(context, credentials, keyring, entry.receipt(), entry.payload());
         }
-        return createDisclosure(context, credentials, keyring, receipt, fetchPayload(context, credentials, position));
     }
 
     /**
@@ -54,16 +57,21 @@ public final class Disclosures {
                 keyring);
     }
 
-    private static Bytes fetchPayload(ClientContext context, Credentials credentials, long position) {
-        try (EntryReader reader = EntryReader.open(context, credentials, position)) {
-            EntryBlock block = reader.readBlock(READ_TIMEOUT);
-            if (block == null) {
-                throw Objects.requireNonNullElseGet(
-                        reader.getLastError(),
-                        () -> new ClientException(
-                                ErrorCode.UNAVAILABLE, "no validator has sent the entry at position=" + position));
-            }
-            return block.entries().get(0).payload();
-        }
+    private static CompletableFuture<VerifiedEntry> requestEntry(
+            ClientContext context, ValidatorConnection connection, long position) {
+        FindEntryRequest request =
+                FindEntryRequest.newBuilder().setPosition(position).build();
+        return connection
+                .callUnary(NausetHistoryGrpc.getFindEntryMethod(), request, READ_TIMEOUT)
+                .thenCompose(reply -> {
+                    Bytes payload = ApiMessages.toBytes(reply.getPayload());
+                    return connection
+                            .verifyReceipt(
+                                    context,
+                                    reply.getReceipt(),
+                                    leaf -> leaf.position() == position
+                                            && leaf.payloadDigest().equals(EntryLeaf.computePayloadDigest(payload)))
+                            .thenApply(receipt -> new VerifiedEntry(receipt, payload));
+                });
     }
 }

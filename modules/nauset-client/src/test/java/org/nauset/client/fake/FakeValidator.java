@@ -68,6 +68,7 @@ import org.nauset.protocol.grpc.EntryChunk;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.EpochProofs;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindEntryRequest;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.protocol.grpc.GatewayRegistration;
@@ -84,6 +85,7 @@ import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.grpc.NausetGrpc;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
 import org.nauset.protocol.grpc.ProveFreshnessRequest;
+import org.nauset.protocol.grpc.ProvenEntry;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReadInboxRequest;
 import org.nauset.protocol.grpc.ReceiptBatch;
@@ -757,6 +759,26 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     /** Finds a receipt by position, in the blocks up to the height of the last status. */
     private final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
+        @Override
+        public void findEntry(FindEntryRequest request, StreamObserver<ProvenEntry> responses) {
+            replyOnce(
+                    responses,
+                    () -> ledger.getBlocks().stream()
+                            .filter(block -> block.getHeader().getEndPosition() > request.getPosition())
+                            .findFirst()
+                            .map(block -> {
+                                int index = (int) (request.getPosition()
+                                        - block.getHeader().firstPosition());
+                                return ProvenEntry.newBuilder()
+                                        .setReceipt(ApiMessages.encodeReceipts(List.of(block.createReceipt(index))))
+                                        .setPayload(ApiMessages.toByteString(alterBlock(block)
+                                                .entries()
+                                                .get(index)
+                                                .payload()))
+                                        .build();
+                            }));
+        }
+
         @Override
         public void findReceipt(FindReceiptRequest request, StreamObserver<ReceiptBatch> responses) {
             replyOnce(

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
+import org.nauset.client.fake.Behavior;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Submission;
 import org.nauset.protocol.api.CallerRole;
@@ -79,6 +80,16 @@ class DisclosureTest extends SealingFixture {
         assertThat(keyrings.openInstructions(3))
                 .extracting(OpenedPayload::status)
                 .containsExactly(PayloadStatus.VALID, PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE);
+    }
+
+    @Test
+    void ignoresAValidatorThatAltersThePayload() {
+        Submission submission = gateway.submit(SEALED);
+        waitForOutcome(submission);
+        cluster.getValidator(0).setBehavior(Behavior.ALTER_CONTENT);
+
+        assertThat(fetchDisclosure(2, submission).openPayload(clusterId).plaintext())
+                .isEqualTo(PAYMENT);
     }
 
     @Test

@@ -39,6 +39,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
 
     private final FeedLimits limits;
     private final ClusterWatcher watcher;
+    private final @Nullable RemovedInboxProbe inboxProbe;
     private final KeyBlockCounter keyBlocks = new KeyBlockCounter();
     private final List<FeedPool> pools = new ArrayList<>();
     private final Map<String, PageResource> resourcesByPath = new LinkedHashMap<>();
@@ -75,6 +76,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
                     maxResponseBytes);
         }
         watcher = new ClusterWatcher(context, credentials);
+        inboxProbe = keyring == null ? null : new RemovedInboxProbe(context, credentials);
         maintenance = timer.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -106,6 +108,9 @@ public final class ReaderService implements HttpService, AutoCloseable {
 
     @Override
     public Health getHealth() {
+        if (inboxProbe != null && inboxProbe.isServed()) {
+            return new Health(true, true, "ready: the member is removed, and a validator serves the rest of its inbox");
+        }
         Progress newest = progress;
         if (newest == null) {
             return new Health(
@@ -142,6 +147,9 @@ public final class ReaderService implements HttpService, AutoCloseable {
         timer.shutdownNow();
         pools.forEach(FeedPool::close);
         watcher.close();
+        if (inboxProbe != null) {
+            inboxProbe.close();
+        }
     }
 
     private static String formatPath(StreamKind kind) {

@@ -25,6 +25,8 @@ import org.nauset.client.fake.FakeValidator;
 import org.nauset.http.server.BearerToken;
 import org.nauset.http.server.HttpServer;
 import org.nauset.http.server.ServiceHandler;
+import org.nauset.protocol.control.ProposalBuilder;
+import org.nauset.protocol.control.SampleChange;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SigningContext;
@@ -34,7 +36,9 @@ import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.envelope.KeyPublication;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.sealing.KeyDirectory;
 import org.nauset.protocol.sealing.Keyring;
 import org.nauset.protocol.sealing.PayloadSealer;
@@ -122,6 +126,24 @@ class ReaderServiceTest {
         assertRefusal(laterPath, 409, "exceeds the end at position=" + ENTRY_COUNT);
         cluster.orderInstruction(ENTRY_COUNT, Attributes.NONE);
         readJson(laterPath, 200);
+    }
+
+    @Test
+    void removedMemberIsReadyWhileAValidatorServesItsInbox(@TempDir Path keyDirectory) throws Exception {
+        Committee committee = cluster.getContext().getCommittee();
+        EpochProof proof = cluster.createEpochProof(
+                new ProposalBuilder(committee, 0)
+                        .removeMember(0)
+                        .putMember(SampleChange.createMember(4))
+                        .build(),
+                4);
+        cluster.getValidators().forEach(validator -> validator.setEpochProofs(proof));
+        keyring = Keyring.openOrCreate(keyDirectory.resolve("keyring"));
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+
+        FakeCluster.waitUntil(() -> sendRequest("/readyz", null).statusCode() == 200);
+        cluster.getValidators().forEach(FakeValidator::crash);
+        FakeCluster.waitUntil(() -> sendRequest("/readyz", null).statusCode() == 503);
     }
 
     @Test

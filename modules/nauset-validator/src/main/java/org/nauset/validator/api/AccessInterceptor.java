@@ -60,6 +60,7 @@ final class AccessInterceptor implements ServerInterceptor {
             Map.entry("GetGateway", HISTORY_QUERY),
             Map.entry("ListClients", HISTORY_QUERY),
             Map.entry("FindReceipt", HISTORY_QUERY),
+            Map.entry("FindEntry", new AccessRule(EnumSet.of(CallerRole.READER), false, true, ResourceKind.QUERIES)),
             Map.entry("FindTime", HISTORY_QUERY),
             Map.entry("GetStatus", STATUS_QUERY),
             Map.entry("GetForkProofs", STATUS_QUERY),
@@ -70,8 +71,9 @@ final class AccessInterceptor implements ServerInterceptor {
                     "SubmitApprovals",
                     new AccessRule(EnumSet.of(CallerRole.MEMBER), false, true, ResourceKind.QUERIES)));
 
-    /** What the readers of a removed member need to finish its inbox. The first two check the cause of a revocation themselves. */
-    private static final Set<String> INBOX_METHODS = Set.of("ReadInbox", "GetInboxHead", "GetDirectory", "GetEpochs");
+    /** What the readers of a removed member need to finish its inbox, and to disclose its entries. The first three check the cause of a revocation themselves. */
+    private static final Set<String> INBOX_METHODS =
+            Set.of("ReadInbox", "GetInboxHead", "FindEntry", "GetDirectory", "GetEpochs");
 
     /** The calls that the stored blocks can answer. */
     private static final Set<String> OBSERVER_METHODS = Set.of(
@@ -82,6 +84,7 @@ final class AccessInterceptor implements ServerInterceptor {
             "GetGateway",
             "ListClients",
             "FindReceipt",
+            "FindEntry",
             "FindTime",
             "WatchReceipts",
             "GetReceipt",

@@ -11,6 +11,9 @@ import org.nauset.consensus.port.BlockArchive;
 import org.nauset.protocol.api.ApiMessages;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.CertifiedBlock;
+import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
@@ -20,10 +23,12 @@ import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.ClientList;
 import org.nauset.protocol.grpc.ClientSummary;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindEntryRequest;
 import org.nauset.protocol.grpc.FindReceiptRequest;
 import org.nauset.protocol.grpc.FindTimeRequest;
 import org.nauset.protocol.grpc.ListClientsRequest;
 import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.ProvenEntry;
 import org.nauset.protocol.grpc.ReceiptBatch;
 import org.nauset.protocol.grpc.TimeBoundary;
 import org.nauset.validator.api.ClientDirectory.ClientState;
@@ -95,17 +100,60 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
         runQuery(observer, _ -> readBoundary(checkCounter("timestampMillis", request.getTimestampMillis())));
     }
 
+    @Override
+    public void findEntry(FindEntryRequest request, StreamObserver<ProvenEntry> observer) {
+        ResponseStream<ProvenEntry> responses = new ResponseStream<>(observer);
+        new CallStep(
+                        context,
+                        executor,
+                        responses,
+                        () -> responses.sendOnlyMessage(
+                                readEntry(responses.getSession(), checkCounter("position", request.getPosition()))))
+                .requestStep();
+    }
+
+    private ProvenEntry readEntry(CallSession session, long position) throws RefusalException {
+        int memberIndex = session.caller().memberIndex();
+        BlockHeader removal = context.createInboxLookup(session).removalHeader();
+        if (removal != null && position >= removal.getEndPosition()) {
+            throw createForeignEntryError(memberIndex);
+        }
+        CertifiedBlock block = readBlock(position);
+        int index = (int) (position - block.getHeader().firstPosition());
+        Entry entry = block.entries().get(index);
+        if (removal == null) {
+            context.checkReaderAccess(session);
+        } else {
+            ArchiveQueries.checkInboxAccess(context, session);
+            if (entry.memberIndex() != memberIndex
+                    && !entry.attributes().getRecipients().contains(memberIndex)) {
+                throw createForeignEntryError(memberIndex);
+            }
+        }
+        return ProvenEntry.newBuilder()
+                .setReceipt(ApiMessages.encodeReceipts(List.of(block.createReceipt(index))))
+                .setPayload(ApiMessages.toByteString(entry.payload()))
+                .build();
+    }
+
     private ReceiptBatch readReceipt(Caller caller, long position) throws RefusalException {
+        CertifiedBlock block = readBlock(position);
+        Receipt receipt =
+                block.createReceipt((int) (position - block.getHeader().firstPosition()));
+        checkAccess(caller, receipt.leaf().memberIndex());
+        return ApiMessages.encodeReceipts(List.of(receipt));
+    }
+
+    private CertifiedBlock readBlock(long position) throws RefusalException {
         if (position >= feed.getEndPosition()) {
             throw createNotFound("position=" + position + " is not final at this validator");
         }
         BlockArchive archive = context.archive();
-        Receipt receipt = ArchiveQueries.findReceipt(archive, position);
-        if (receipt == null) {
+        CertifiedBlock block = ArchiveQueries.findBlock(archive, position);
+        if (block == null) {
             throw new RefusalException(ArchiveMiss.createPositionError(archive, position));
         }
-        checkAccess(caller, receipt.leaf().memberIndex());
-        return ApiMessages.encodeReceipts(List.of(receipt));
+        return block;
     }
 
     private TimeBoundary readBoundary(long timestampMillis) throws RefusalException {
@@ -162,9 +210,12 @@ final class HistoryService extends NausetHistoryGrpc.NausetHistoryImplBase {
     /** A reader may read every entry anyway. */
     static void checkAccess(Caller caller, int memberIndex) throws RefusalException {
         if (caller.role() == CallerRole.MEMBER && caller.memberIndex() != memberIndex) {
-            throw new RefusalException(
-                    ErrorCode.FORBIDDEN, "the entry does not belong to memberIndex=" + caller.memberIndex());
+            throw createForeignEntryError(caller.memberIndex());
         }
+    }
+
+    private static RefusalException createForeignEntryError(int memberIndex) {
+        return new RefusalException(ErrorCode.FORBIDDEN, "the entry does not belong to memberIndex=" + memberIndex);
     }
 
     private static ClientSummary describeClient(ClientState client) {

@@ -29,11 +29,14 @@ import org.nauset.protocol.envelope.KeyPublication;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.DirectoryPage;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.grpc.FindEntryRequest;
 import org.nauset.protocol.grpc.GetDirectoryRequest;
 import org.nauset.protocol.grpc.GetInboxHeadRequest;
 import org.nauset.protocol.grpc.InboxChunk;
 import org.nauset.protocol.grpc.InboxStatus;
 import org.nauset.protocol.grpc.NausetGrpc.NausetStub;
+import org.nauset.protocol.grpc.NausetHistoryGrpc;
+import org.nauset.protocol.grpc.ProvenEntry;
 import org.nauset.protocol.grpc.ReadEntriesRequest;
 import org.nauset.protocol.grpc.ReadInboxRequest;
 import org.nauset.validator.api.ApiFixture.TestCaller;
@@ -198,6 +201,34 @@ final class InboxStreamTest {
                 .containsOnly(ErrorCode.REVOKED);
     }
 
+    @Test
+    void givesARemovedMemberOnlyTheEntriesThatItHasSentOrReceived() throws Exception {
+        TestCaller reader = enrolReader(1, 0);
+        TestCaller stolen = enrolReader(1, 1);
+        fixture.revokeClient(stolen);
+        fixture.ledger.recipients = List.of(1);
+        CertifiedBlock received = fixture.appendBlock(1, ApiFixture.getGateway(2));
+        fixture.ledger.recipients = List.of(3);
+        CertifiedBlock sent = fixture.appendBlock(1, ApiFixture.getGateway(1));
+        CertifiedBlock foreign = fixture.appendBlock(1, ApiFixture.getGateway(2));
+        fixture.startEpoch(change -> change.removeMember(1).putMember(SampleChange.createMember(4)));
+        fixture.revokeClient(reader);
+        CertifiedBlock later = appendBlock(1, 0);
+
+        for (CertifiedBlock block : List.of(received, sent)) {
+            ProvenEntry entry = findEntry(reader, block).takeResponse();
+            assertThat(ApiMessages.decodeReceipts(entry.getReceipt())).containsExactly(block.createReceipt(0));
+            assertThat(ApiMessages.toBytes(entry.getPayload()))
+                    .isEqualTo(block.entries().getFirst().payload());
+            assertThat(findEntry(stolen, block).waitForError().getCode()).isEqualTo(ErrorCode.REVOKED);
+        }
+        for (CertifiedBlock block : List.of(foreign, later)) {
+            assertThat(findEntry(reader, block).waitForError().getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+            assertThat(findEntry(ApiFixture.READER, block).takeResponse().hasReceipt())
+                    .isTrue();
+        }
+    }
+
     /** REVOKED from f + 1 validators tells the reader that it has read the whole inbox. */
     @Test
     void reportsTheDeletedInboxOfARemovedMemberAsPruned() throws Exception {
@@ -267,6 +298,15 @@ final class InboxStreamTest {
     private CertifiedBlock appendBlock(int entryCount, Integer... recipients) {
         fixture.ledger.recipients = List.of(recipients);
         return fixture.appendBlock(entryCount, gateway);
+    }
+
+    private ResponseRecorder<FindEntryRequest, ProvenEntry> findEntry(TestCaller reader, CertifiedBlock block)
+            throws Exception {
+        return startCall(
+                NausetHistoryGrpc.newStub(fixture.connectAs(reader).getChannel())::findEntry,
+                FindEntryRequest.newBuilder()
+                        .setPosition(block.getHeader().firstPosition())
+                        .build());
     }
 
     private TestCaller enrolReader(int memberIndex, int seedIndex) {

@@ -30,7 +30,7 @@ record ResponseMarshaller<R>(PrototypeMarshaller<R> original) implements MethodD
     /** The transport refuses a larger response before it buffers it. */
     static int getMaxResponseBytes(MethodDescriptor<?, ?> method) {
         return switch (Objects.requireNonNull(method.getBareMethodName())) {
-            case "ReadEntries", "ReadInbox", "GetEpochs", "GetForkProofs", "GetReconfiguration" ->
+            case "ReadEntries", "ReadInbox", "FindEntry", "GetEpochs", "GetForkProofs", "GetReconfiguration" ->
                 ApiMessages.MAX_MESSAGE_BYTES;
             case "Submit", "WatchReceipts", "ListClients", "ProveFreshness", "GetDirectory" ->
                 2 * ApiMessages.TARGET_MESSAGE_BYTES;

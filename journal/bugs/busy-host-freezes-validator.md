@@ -17,4 +17,7 @@ One-machine runs turned that policy off, and all thread priorities too, so they 
 
 **Test.** `ValidatorJvmTest.machineShareOverridesOnlySizes`.
 
+The reproduction ran on four cores, which the load shared, once each. At 350 payments/s, release 0.4.0 had safepoints of 3.0 s, receipts of 29 s and 3,466 refusals, and the fix 146 ms, 390 ms and none.
+At the original 800/s, those cores carried only 600/s, with safepoints of at most 123 ms.
+
 **Cost.** Not measured. On 64 hosts, `SCHED_IDLE` and three other changes together took a cold start's window from 5.9 to 3.9 s, so up to 2 s of that may return.

@@ -8,6 +8,7 @@ envelope's acceptance.
 
 **Fix.** An envelope whose deadline has passed by the validator's clock stays queued until its block's time will be after that deadline, so it
 expires. The gateway's later envelopes wait behind it. The wait ends without wall clocks too, as that of every envelope does.
+A later fix [bounds that wait](deadlines-expire-after-pause.md), and only ordered envelopes now wait behind it.
 
 **What cannot be fixed.** An instruction that is already in a unit when the outage begins can still become final after its deadline. Suppose that
 q - 1 honest validators send their shares of its block before the deadline, and the cluster then stops. A faulty validator can add its own share

@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
@@ -50,6 +52,25 @@ class AcknowledgedParentsTest {
         liar.network.send(1, unit);
         assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
                 .isPositive();
+    }
+
+    /** A unit is classified by its bytes and envelopes, and not by its instructions (journal/bugs/reconnecting-gateway-blocks-credit.md). */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void unitFullOfEmptyInstructionsIsLinkedOnlyAfterAQuorumHoldsIt() {
+        ScriptedCluster cluster = startCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        String[] payloads = Collections.nCopies(256, "").toArray(String[]::new);
+        List<Envelope> envelopes = IntStream.range(0, 8)
+                .mapToObj(index -> cluster.signInstructions(256L * index, payloads))
+                .toList();
+        UnitMessage unit = liar.signUnit(cluster.pauseRounds(), UnitPayload.encode(envelopes));
+        cluster.resumeRounds();
+
+        liar.network.send(0, unit);
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isZero();
     }
 
     @Test

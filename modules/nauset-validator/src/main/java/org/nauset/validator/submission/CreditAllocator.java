@@ -229,14 +229,14 @@ public final class CreditAllocator {
 
     /**
      * Charges an envelope to its member, or returns false if the envelope must be refused. A stream's credit bounds nothing, because a gateway
-     * can open new streams or save their credit. So a member may exceed the window by one intake limit, and then has to wait until the window has
+     * can open new streams or save their credit. So a member may exceed the window by limitFactor intake limits, and then has to wait until the window has
      * room for it. By then, every lighter member has had its grants.
      */
-    synchronized boolean tryChargeEnvelope(int memberIndex, long cost) {
+    synchronized boolean tryChargeEnvelope(int memberIndex, long cost, int limitFactor) {
         MemberCredit member = members.get(memberIndex);
         if (!hasShortage() || computeRoom(member) + member.reservedCost > 0) {
             member.debtCost = 0;
-        } else if (member.debtCost < member.reservedCost + window.computeIntakeCost()) {
+        } else if (member.debtCost < member.reservedCost + limitFactor * window.computeIntakeCost()) {
             member.debtCost += cost;
         } else {
             return false;

@@ -54,6 +54,19 @@ final class MemberDebtTest implements CreditAccount.Listener {
     }
 
     @Test
+    void floodKeepsNoOtherGatewayOfItsMemberOut() {
+        for (int round = 0; round < 200; round++) {
+            sendFlood();
+            Envelope payment = envelopes.createEnvelope(FLOODING_MEMBER, 1, round, 1, 300);
+
+            assertThat(queue.submitEnvelope(payment, FLOODING_MEMBER, _ -> true, (_, _) -> {}))
+                    .as("round=%d", round)
+                    .isEqualTo(AdmissionResult.ACCEPTED);
+            runRound();
+        }
+    }
+
+    @Test
     void skippedEnvelopesRaiseTheMeanRateThatOtherMembersAreComparedWith() {
         ClusterUsage usage = new ClusterUsage(0);
         usage.setCommittee(GENESIS.createCommittee());

@@ -39,6 +39,15 @@ def issue_certificate(directory: Path, name: str, issuer: str | None = None, *ex
     subprocess.run(command + [f"-addext={extension}" for extension in extensions], cwd=directory, check=True, capture_output=True)
 
 
+def revoke_certificate(directory: Path, name: str, issuer: str) -> None:
+    """Writes the issuer's revocation list, revoked.pem."""
+    (directory / "index.txt").touch()
+    (directory / "ca.conf").write_text("[ca]\ndefault_ca = issuer\n[issuer]\ndatabase = index.txt\ndefault_md = sha256\n")
+    command = ["openssl", "ca", "-config", "ca.conf", "-cert", f"{issuer}.pem", "-keyfile", f"{issuer}.key"]
+    for options in (["-revoke", f"{name}.pem"], ["-gencrl", "-crldays", "1", "-out", "revoked.pem"]):
+        subprocess.run(command + options, cwd=directory, check=True, capture_output=True)
+
+
 class Service:
     def __init__(self, deployment: Deployment, name: str, config_file: Path, method: str, path: str):
         self.certificate_directory = deployment.directory
@@ -109,6 +118,15 @@ def check_invalid_replacements(service: Service) -> None:
     check_access(service)
 
 
+def check_revocation(service: Service) -> None:
+    with contextlib.closing(service.create_connection("revoked-caller")) as connection:
+        assert service.send_request(connection, OLD_TOKEN) == 200
+        service.install_files("ca.pem", "revoked.pem", "old-ca.pem")
+        wait_until("the revoked certificate is refused", lambda: service.send_request(connection, OLD_TOKEN) == 401)
+    assert service.fetch_status("revoked-caller", OLD_TOKEN) == NO_RESPONSE
+    assert service.fetch_status("old-caller", OLD_TOKEN) == 200
+
+
 def check_rotation(service: Service) -> None:
     service.replace_file("token", f"{OLD_TOKEN}\r\n\r\n{NEW_TOKEN}\r\n")
     service.install_files("ca.pem", "old-ca.pem", "new-ca.pem")
@@ -143,6 +161,8 @@ def main() -> None:
                 directory, f"{age}-server", f"{age}-ca", "subjectAltName=IP:127.0.0.1", "extendedKeyUsage=serverAuth"
             )
             issue_certificate(directory, f"{age}-caller", f"{age}-ca", "extendedKeyUsage=clientAuth")
+        issue_certificate(directory, "revoked-caller", "old-ca", "extendedKeyUsage=clientAuth")
+        revoke_certificate(directory, "revoked-caller", "old-ca")
         deployment.start_cluster()
         services = [
             Service(deployment, "gateway", deployment.cluster_directory / "gateways/0.toml", "PUT", "/v1/instructions/payment"),
@@ -150,6 +170,7 @@ def main() -> None:
         ]
         for service in services:
             check_access(service)
+            check_revocation(service)
             check_invalid_replacements(service)
             check_rotation(service)
         print(f"service_count={len(services)}")

@@ -24,4 +24,4 @@ The extension by own units, the lifetime of eight rounds and the exemption of cl
 although rounds take less than 2 s. A first site that still runs 0.4.0 keeps the bug.
 
 **Left.** Two instances that start at once from copies of one disk make no claim. Excluding that needs peers that grant the permission to one process at a time, and so a
-process identifier in the request.
+process identifier in the request. `SigningPermissionTest.instanceDoesNotSignBesideACopyThatHasJustGotItsPermission` is expected to fail.

@@ -33,7 +33,7 @@ public final class ListenOptions {
                 paramLabel = "FILE",
                 description =
                         "PEM certificates. Beside the token, callers then need a client certificate that one of them"
-                                + " has issued. Revocation lists are not read.")
+                                + " has issued. The file may also hold PEM revocation lists.")
         @Nullable
         Path clientAuthorityFile;
     }

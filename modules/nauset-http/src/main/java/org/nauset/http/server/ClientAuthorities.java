@@ -1,18 +1,20 @@
 package org.nauset.http.server;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CRL;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -21,12 +23,36 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
 
-/** The issuers of the callers' certificates, which follow their PEM file. Thread-safe, except for reloading. */
+/** The issuers of the callers' certificates and their revocation lists, which follow their PEM file. Thread-safe, except for reloading. */
 final class ClientAuthorities implements X509TrustManager {
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final String VERIFIER_KEY = "nauset.verifier";
 
-    private final ReloadedValue<X509TrustManager> verifier;
+    private static final Pattern REVOCATION_LIST =
+            Pattern.compile("(?s)-----BEGIN X509 CRL-----.*?-----END X509 CRL-----");
+
+    /** The operator vouches for the file, so a list counts whatever its signature and its dates. Equality is identity. */
+    private static final class Verifier {
+        final X509TrustManager issuers;
+        final List<CRL> revocationLists;
+
+        Verifier(X509TrustManager issuers, List<CRL> revocationLists) {
+            this.issuers = issuers;
+            this.revocationLists = revocationLists;
+        }
+
+        void checkChain(X509Certificate[] chain, String authenticationType) throws CertificateException {
+            issuers.checkClientTrusted(chain, authenticationType);
+            for (X509Certificate certificate : chain) {
+                if (revocationLists.stream().anyMatch(list -> list.isRevoked(certificate))) {
+                    throw new CertificateException(
+                            "serial_number=" + certificate.getSerialNumber().toString(16) + " is revoked");
+                }
+            }
+        }
+    }
+
+    private final ReloadedValue<Verifier> verifier;
 
     ClientAuthorities(Path file, Instant now) {
         verifier = new ReloadedValue<>(
@@ -50,9 +76,9 @@ final class ClientAuthorities implements X509TrustManager {
         try {
             chain[0].checkValidity();
             SSLSession session = tls.sslSession();
-            X509TrustManager current = verifier.getValue();
+            Verifier current = verifier.getValue();
             if (!current.equals(session.getValue(VERIFIER_KEY))) {
-                current.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+                current.checkChain(chain, chain[0].getPublicKey().getAlgorithm());
                 session.putValue(VERIFIER_KEY, current);
             }
             return null;
@@ -63,7 +89,7 @@ final class ClientAuthorities implements X509TrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authenticationType) throws CertificateException {
-        verifier.getValue().checkClientTrusted(chain, authenticationType);
+        verifier.getValue().checkChain(chain, authenticationType);
     }
 
     @Override
@@ -73,13 +99,18 @@ final class ClientAuthorities implements X509TrustManager {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return verifier.getValue().getAcceptedIssuers();
+        return verifier.getValue().issuers.getAcceptedIssuers();
     }
 
-    private static X509TrustManager parseAuthorities(Path file, String text) {
+    private static Verifier parseAuthorities(Path file, String text) {
         try {
-            Collection<? extends Certificate> certificates = CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+            CertificateFactory parser = CertificateFactory.getInstance("X.509");
+            List<CRL> revocationLists = new ArrayList<>();
+            for (Matcher match = REVOCATION_LIST.matcher(text); match.find(); ) {
+                revocationLists.add(parser.generateCRL(ServerCertificate.openText(match.group())));
+            }
+            Collection<? extends Certificate> certificates = parser.generateCertificates(
+                    ServerCertificate.openText(REVOCATION_LIST.matcher(text).replaceAll("")));
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file has none");
             }
@@ -90,7 +121,7 @@ final class ClientAuthorities implements X509TrustManager {
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);
-            return (X509TrustManager) factory.getTrustManagers()[0];
+            return new Verifier((X509TrustManager) factory.getTrustManagers()[0], revocationLists);
         } catch (GeneralSecurityException | IOException exception) {
             throw new ConfigException(file, "expected PEM certificates: " + exception.getMessage(), exception);
         }

@@ -115,7 +115,7 @@ public final class ServerCertificate {
         }
     }
 
-    private static InputStream openText(String text) {
+    static InputStream openText(String text) {
         return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
@@ -168,6 +169,22 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(INDEX).lastSignedRound()).isZero();
         cluster.runFor(6000);
         assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+    }
+
+    /** A known issue: peers answer both of two instances that start at once from copies of one disk. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void instanceDoesNotSignBesideACopyThatHasJustGotItsPermission() {
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(INDEX);
+        otherInstance.network.broadcast(new RecoveryRequest(1));
+        cluster.runFor(100);
+
+        cluster.resumeRounds();
+        cluster.startValidator(INDEX);
+        cluster.runFor(1500);
+
+        assertThat(cluster.getStatus(INDEX).lastSignedRound()).isEqualTo(round);
     }
 
     @Test

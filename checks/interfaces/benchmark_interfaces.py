@@ -136,7 +136,7 @@ class Benchmark:
         wait_until("the token exists", token_file.exists)
 
         def is_paid(key: int) -> bool:
-            headers = {"Authorization": f"Bearer {token_file.read_text()}"}
+            headers = {"Authorization": f"Bearer {token_file.read_text().strip()}"}
             return send_request(gateway, "PUT", f"/v1/instructions/{key}", b"x" * self.payload_bytes, headers, 10)[0] == 200
 
         wait_until("the first payment is final", lambda: is_paid(0))

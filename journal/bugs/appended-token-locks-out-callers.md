@@ -9,4 +9,7 @@ a running service keeps its tokens and logs the cause. A service that starts on 
 
 **Tests.** `BearerTokenTest.acceptsBothTokensAfterALineIsAppendedToTheGeneratedFile` and `keepsTheTokenOfAFileWithoutALineEndToWhichAnotherIsAppended`.
 
-**Cost.** A caller that reads a newly generated file must strip the line end. Four of the project's own tests and checks did not.
+**Cost.** A caller that reads a newly generated file must strip the line end. Five of the project's own tests and checks did not.
+
+**An independent test broke the first version twice.** The training of the start-up cache sent the line end too, and so wrote no cache. And the rule applied to any content without a final line end, so a file
+that was read during its write was then ignored for good (`acceptsAFileThatWasAlsoReadDuringItsWrite`). It now applies only to a generated token that the service found at its start.

@@ -43,7 +43,7 @@ final class HttpTrainingLoad {
     /** Waits for the gateway's start, and returns when every request has a response, whatever its status. */
     void sendPayments() throws IOException, InterruptedException, ExecutionException {
         waitUntilReady();
-        String token = Files.readString(tokenFile);
+        String token = Files.readString(tokenFile).strip();
         Callable<Boolean> caller = () -> {
             sendPaymentsOnOneConnection(token);
             return true;

@@ -26,9 +26,12 @@ public final class BearerToken {
     private static final int MAX_FILE_BYTES = 1 << 20;
 
     private final ReloadedValue<Set<HashCode>> tokens;
-    private String acceptedText = "\n";
+    /** The file at the start, if a release up to 0.4.0 has generated it, which wrote no line end. */
+    private final @Nullable String unterminatedToken;
 
     private BearerToken(Path file) {
+        String firstText = readFile(file);
+        unterminatedToken = firstText.matches("[0-9a-f]{64}") ? firstText : null;
         tokens = new ReloadedValue<>(
                 "token",
                 () -> List.of(readFile(file)),
@@ -58,9 +61,7 @@ public final class BearerToken {
     }
 
     private Set<HashCode> parseTokens(Path file, String text) {
-        // Releases up to 0.4.0 wrote no line end.
-        if (text.startsWith(acceptedText)
-                && text.substring(acceptedText.length() - 1).matches("(?s)\\S\\S.*")) {
+        if (unterminatedToken != null && text.matches("(?s)" + unterminatedToken + "\\S.*")) {
             throw new ConfigException(
                     file, "text was appended to the last token; expected a line end before the added token");
         }
@@ -70,7 +71,6 @@ public final class BearerToken {
             throw new ConfigException(
                     file, "expected lines of at least 32 ASCII letters, digits or characters of ._~+/=-");
         }
-        acceptedText = text;
         return lines.stream().map(BearerToken::hashToken).collect(Collectors.toUnmodifiableSet());
     }
 

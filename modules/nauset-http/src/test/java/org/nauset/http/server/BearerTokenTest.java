@@ -44,12 +44,22 @@ class BearerTokenTest {
     @Test
     void keepsTheTokenOfAFileWithoutALineEndToWhichAnotherIsAppended() throws IOException {
         writeFile(generatedToken, StandardOpenOption.TRUNCATE_EXISTING);
+        token = BearerToken.readOrCreate(file.getParent());
 
         writeFile(ADDED_TOKEN + "\n", StandardOpenOption.APPEND);
         assertThat(isAccepted(generatedToken)).isTrue();
 
         writeFile(generatedToken + "\r\n" + ADDED_TOKEN, StandardOpenOption.TRUNCATE_EXISTING);
         assertThat(List.of(generatedToken, ADDED_TOKEN)).allMatch(this::isAccepted);
+    }
+
+    @Test
+    void acceptsAFileThatWasAlsoReadDuringItsWrite() throws IOException {
+        writeFile(ADDED_TOKEN.substring(0, 40), StandardOpenOption.TRUNCATE_EXISTING);
+
+        writeFile(ADDED_TOKEN.substring(40) + "\n", StandardOpenOption.APPEND);
+
+        assertThat(isAccepted(ADDED_TOKEN)).isTrue();
     }
 
     @Test

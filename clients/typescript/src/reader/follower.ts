@@ -21,6 +21,8 @@ const MIN_TOLERATED_DELAY_MILLIS = 800;
 const MAX_TOLERATED_DELAY_MILLIS = 60_000;
 /** A source of a reader that is behind must deliver block time this much faster than real time. */
 const MIN_CATCH_UP_FACTOR = 1.25;
+/** During a catch-up, each candidate is the source for this long, because a liar can deliver just above that factor. */
+const MEASUREMENT_MILLIS = 5_000;
 const HOME_RETURN_MILLIS = 30_000;
 /** An idle cluster with a quorum certifies two blocks per second. */
 const HEAD_TIMEOUT_MILLIS = 5_000;
@@ -50,6 +52,9 @@ interface Source {
   /** The time for which the reader was behind, less the block time that the source has delivered. */
   delayMillis: number;
   timestampMillis?: bigint;
+  /** The time for which the reader has waited for the source in the current measurement. */
+  measuredMillis: number;
+  measuredEntryCount: number;
 }
 
 export class Follower {
@@ -73,6 +78,9 @@ export class Follower {
   private readonly reportedEndIndexes = new WeakMap<Link, bigint>();
   /** By validator index, when it last failed as the source. */
   private readonly failureMillis = new Map<number, number>();
+
+  /** By validator index, the entries per millisecond of its last measurement in the current catch-up. */
+  private readonly catchUpRates = new Map<number, number>();
 
   constructor(
     private readonly cluster: Cluster,
@@ -205,7 +213,8 @@ export class Follower {
     if (source === undefined) {
       this.selectSource();
     } else if (!this.isBehind()) {
-      source.delayMillis = 0;
+      source.delayMillis = source.measuredMillis = source.measuredEntryCount = 0;
+      this.catchUpRates.clear();
       this.toleratedDelayMillis = MIN_TOLERATED_DELAY_MILLIS;
       const home = this.listCandidates().find((link) => this.isUsableHome(link));
       if (home !== undefined) {
@@ -213,6 +222,7 @@ export class Follower {
       }
     } else if (this.bufferedBytes < MAX_BUFFERED_BYTES) {
       source.delayMillis += TICK_MILLIS;
+      source.measuredMillis += TICK_MILLIS;
       if (source.delayMillis > this.toleratedDelayMillis && this.listCandidates().length > 0) {
         this.pool.recordError(source.link.validatorIndex, new Error(`index=${this.endIndex} is late`));
         this.toleratedDelayMillis = Math.min(2 * this.toleratedDelayMillis, MAX_TOLERATED_DELAY_MILLIS);
@@ -256,17 +266,28 @@ export class Follower {
 
   private async streamBlocks(link: Link): Promise<void> {
     const previous = this.source;
-    const source: Source = { link, scope: createScope(link.signal), delayMillis: 0 };
+    const source: Source = {
+      link,
+      scope: createScope(link.signal),
+      delayMillis: 0,
+      measuredMillis: 0,
+      measuredEntryCount: 0,
+    };
     const { signal } = source.scope;
     this.source = source;
     previous?.scope.abort();
+    const waitForCapacity = () => this.notifier.waitUntil(() => this.bufferedBytes < MAX_BUFFERED_BYTES, signal);
     try {
+      await waitForCapacity();
       for await (const block of this.feed.openStream(link.channel, this.endIndex, signal)) {
         signal.throwIfAborted();
         this.addBlock(source, block);
+        if (source.measuredMillis >= MEASUREMENT_MILLIS) {
+          this.finishMeasurement(source);
+        }
         // Otherwise, all received blocks are verified before any timer or socket of the process is served.
         await waitForDelay(this.cluster.clock, 0, signal);
-        await this.notifier.waitUntil(() => this.bufferedBytes < MAX_BUFFERED_BYTES, signal);
+        await waitForCapacity();
       }
       throw new Error("the validator ended the stream");
     } catch (error) {
@@ -279,12 +300,29 @@ export class Follower {
     }
   }
 
+  /** Changes to a candidate that has no measurement, or was twice as fast. It follows a block, so no download is discarded. */
+  private finishMeasurement(source: Source): void {
+    const rate = source.measuredEntryCount / source.measuredMillis;
+    this.catchUpRates.set(source.link.validatorIndex, rate);
+    source.measuredMillis = source.measuredEntryCount = 0;
+    const getRate = (link: Link) => this.catchUpRates.get(link.validatorIndex) ?? Infinity;
+    const candidates = this.listCandidates();
+    const highestRate = Math.max(...candidates.map(getRate));
+    if (highestRate > 2 * rate) {
+      const link = this.cluster.selectRandom(candidates.filter((candidate) => getRate(candidate) === highestRate))!;
+      // That stands if it fails or withholds.
+      this.catchUpRates.set(link.validatorIndex, 0);
+      void this.streamBlocks(link);
+    }
+  }
+
   private addBlock(source: Source, block: VerifiedBlock): void {
     if (block.entries.length > 0) {
       const { timestampMillis } = block.header;
       const gainMillis = Number(timestampMillis - (source.timestampMillis ?? timestampMillis)) / MIN_CATCH_UP_FACTOR;
       source.delayMillis = Math.max(0, source.delayMillis - Math.max(0, gainMillis));
       source.timestampMillis = timestampMillis;
+      source.measuredEntryCount += block.entries.length;
       this.blocks.push(block);
       this.bufferedBytes += computeBufferedBytes(block);
       this.endIndex = block.endIndex;

@@ -262,6 +262,33 @@ test("serves timers between the blocks that have arrived together", async (conte
   assert.deepEqual(events.slice(0, 5), ["block", "timer", "block", "timer", "block"]);
 });
 
+test("leaves a source that limits a catch-up to little more than real time", async (context) => {
+  const cluster = new FakeCluster(context, 7);
+  for (let index = 0; index < 60; index++) {
+    addEntries(cluster, 1);
+    await cluster.clock.advanceTime(1_000);
+  }
+  cluster.injectFaults(1, () => ({ messageDelayMillis: 600 }));
+  const startMillis = cluster.clock.getMillis();
+  await cluster.waitForResult(readEntries(cluster, cluster.openEntryReader(0n), 0, 60));
+  assert.ok(cluster.clock.getMillis() - startMillis < 15_000);
+});
+
+test("opens no further stream while its buffer is full", async (context) => {
+  const cluster = new FakeCluster(context);
+  let sentCount = 0;
+  cluster.setAllFaults(alterChunks((chunk) => (sentCount++, [chunk])));
+  for (let index = 0; index < 6; index++) {
+    cluster.ledger.orderInstruction(Buffer.alloc(4 << 20));
+    cluster.addBlock();
+  }
+  const reader = cluster.openEntryReader(0n);
+  await cluster.clock.advanceTime(2_000);
+  cluster.validators[reader.getSourceIndex()!]!.setFaults({ isDown: true });
+  await cluster.clock.advanceTime(5_000);
+  assert.equal(sentCount, 4);
+});
+
 test("passes a hostile sender's entries, and stops the watermark at an entry whose key is missing", async (context) => {
   const cluster = new FakeCluster(context);
   const keyringDirectory = createTemporaryDirectory(context);

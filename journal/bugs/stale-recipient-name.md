@@ -17,5 +17,8 @@ confirmation. TypeScript now resolves a former name as Java does, so that the re
 `onlyIndexesResolveWhileTheEpochIsUnconfirmed`, `InstructionResourceTest.nameOfAnUnconfirmedEpochGivesNeitherAPaymentNorAConflict`, and two tests in `gateway-sealing.test.ts`.
 The reproductions' changes are now refused, so their copies propose and approve with release 0.4.0.
 
+**Second attempt.** The end-to-end check, once it paid to names, found that a revoked HTTP gateway answered a conflicting retry with 503 for ever, because validators confirm nothing to a revoked key. Such a key pays nobody, so it now resolves
+names in the epoch that the refusals report (`KeyDirectoryClientTest.aRevokedKeyResolvesNames`). A failed confirmation also gets a backoff, because each request started another.
+
 **Cost.** A process's first payment to a name waits for a new block. After 20 s without blocks, an HTTP gateway answers a new unsealed payment to a name with 503, where it answered 202. A member that rejoins
 under a new index needs a new name.

@@ -1,12 +1,14 @@
 package org.nauset.client.sealing;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.nauset.client.ClientContext;
@@ -35,8 +37,13 @@ public final class RecipientNames {
             ClientContext context, Credentials credentials, String list) {
         try {
             List<String> names = parseList(list);
-            return confirmEpoch(context, credentials, names)
-                    .thenApply(result -> resolveNames(context.getEpochChain().getEpochs(), names));
+            return confirmEpoch(context, credentials, names).handle((result, failure) -> {
+                // A revoked key pays nobody, and its refusals have reported an epoch from its revocation on.
+                if (failure != null && !isRevocation(failure)) {
+                    throw failure instanceof CompletionException wrapper ? wrapper : new CompletionException(failure);
+                }
+                return resolveNames(context.getEpochChain().getEpochs(), names);
+            });
         } catch (ClientException exception) {
             return CompletableFuture.failedFuture(exception);
         }
@@ -85,6 +92,11 @@ public final class RecipientNames {
         return names.stream().allMatch(INDEX_FORMAT.asMatchPredicate())
                 ? CompletableFuture.completedFuture(null)
                 : context.getKeyDirectoryClient().fetchCurrentDirectory(credentials);
+    }
+
+    private static boolean isRevocation(Throwable failure) {
+        return Throwables.getRootCause(failure) instanceof ClientException error
+                && error.getCode() == ErrorCode.REVOKED;
     }
 
     private static Set<Integer> resolveNames(List<Epoch> epochs, List<String> names) {

@@ -1,5 +1,6 @@
 package org.nauset.client.sealing;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -11,6 +12,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.concurrent.CallbackGuard;
 import org.nauset.client.concurrent.GuardedFuture;
+import org.nauset.client.internal.routing.Backoff;
 import org.nauset.protocol.api.Caller;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.sealing.KeyDirectory;
@@ -22,11 +24,20 @@ import org.nauset.protocol.sealing.KeyDirectory;
 final class SharedFetch implements AutoCloseable {
     private static final long IDLE_THREAD_SECONDS = 30;
 
+    /** The backoff after a failed run, which may have connected to every validator. */
+    private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Run(Caller caller, CompletableFuture<KeyDirectory> result) {}
 
     private final Function<Credentials, KeyDirectory> fetcher;
     private final ThreadPoolExecutor executor;
     private @Nullable Run waitingRun;
+
+    // Only the executor's thread uses these two.
+    private int failureCount;
+    private long nextRunNanos = System.nanoTime();
 
     SharedFetch(Function<Credentials, KeyDirectory> fetcher) {
         this.fetcher = fetcher;
@@ -73,9 +84,19 @@ final class SharedFetch implements AutoCloseable {
     }
 
     private KeyDirectory runFetch(Credentials credentials) {
+        // Callers that arrive meanwhile share this run.
+        Uninterruptibles.sleepUninterruptibly(nextRunNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         synchronized (this) {
             waitingRun = null;
         }
-        return fetcher.apply(credentials);
+        try {
+            KeyDirectory result = fetcher.apply(credentials);
+            failureCount = 0;
+            return result;
+        } catch (RuntimeException exception) {
+            nextRunNanos =
+                    System.nanoTime() + Backoff.computeDelayNanos(MIN_RETRY_NANOS, failureCount++, MAX_RETRY_NANOS);
+            throw exception;
+        }
     }
 }

@@ -257,6 +257,15 @@ class KeyDirectoryClientTest extends SealingFixture {
         assertThatThrownBy(() -> resolveRecipients("member-1")).hasMessageStartingWith("UNAVAILABLE");
     }
 
+    /** A durable gateway must still compare a retry with its journal. */
+    @Test
+    void aRevokedKeyResolvesNames() {
+        cluster.getLedger().revokeClient(cluster.getGatewayCredentials(0).getClientId());
+
+        assertThat(resolveRecipients("member-1")).containsExactly(1);
+        assertThatThrownBy(() -> resolveRecipients("bank-x")).hasMessageStartingWith("MALFORMED");
+    }
+
     private Set<Integer> resolveRecipients(String list) {
         return ClientException.joinCall(
                 RecipientNames.resolveRecipients(cluster.getContext(), cluster.getGatewayCredentials(0), list));

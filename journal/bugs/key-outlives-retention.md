@@ -18,3 +18,5 @@ that the gateway assumes. Between the earliest and the latest possible end, a `P
 An entry with another request secret is now dated in the same way, because its refusal ended early by an outage's length.
 
 **Test.** `KeyReuseTest`. The simulator's checker accepts the new 422 only for a submission, after a journal has lost rows, and if an entry of the key is older than the retention. **Cost.** That 422.
+
+**Amended** by [a later find](restored-pending-key-outlives-retention.md), which widens that 422 and the checker's rule.

@@ -59,6 +59,9 @@ final class PaymentChecker {
     private final Set<String> acceptedKeys = new LinkedHashSet<>();
     private @Nullable Receipt revocation;
 
+    /** That of the last open_session or revocation, with which every replay ends. */
+    private long replayEndOrdinal;
+
     PaymentChecker(SimulationContext context, LedgerChecker ledger, Duration keyRetention) {
         this.context = context;
         this.ledger = ledger;
@@ -108,6 +111,7 @@ final class PaymentChecker {
         Call call = submissions.get(leaf.attributes().getRequestDigest());
         context.traceEvent(() -> "durable entry " + leaf + " of " + call);
         if (!leaf.kind().usesGatewaySequence()) {
+            replayEndOrdinal = leaf.ordinal();
             return;
         }
         if (call == null || !isRequested(receipt, call)) {
@@ -170,12 +174,13 @@ final class PaymentChecker {
             }
             case AmbiguousKeyException _ -> {
                 answer = "ambiguous";
-                // A journal that has lost an outcome cannot know when its retention began.
-                boolean mayBeExpired = mayLackRows
-                        && call.kind() == Request.Kind.SUBMIT
-                        && !listEntries(call.key()).isEmpty()
-                        && getBlockMillis(listEntries(call.key()).getFirst().receipt()) + keyRetention.toMillis()
-                                < getNewestBlockMillis();
+                // A journal that has read an outcome in a replay cannot know when its retention began.
+                boolean mayBeExpired = call.kind() == Request.Kind.SUBMIT
+                        && listEntries(call.key()).stream()
+                                .map(KeyEntry::receipt)
+                                .anyMatch(receipt -> (mayLackRows
+                                                || receipt.leaf().ordinal() < replayEndOrdinal)
+                                        && getBlockMillis(receipt) + keyRetention.toMillis() < getNewestBlockMillis());
                 isTrue = mayBeExpired
                         || (mayHideEntries && (mayLackRows || causes.contains(Cause.CLOCK_STEP) || revocation != null));
             }

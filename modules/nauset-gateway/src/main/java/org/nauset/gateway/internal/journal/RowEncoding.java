@@ -56,6 +56,8 @@ final class RowEncoding {
                 .writeBoolean(row.isRecovered());
         if (row.receipt() == null) {
             writer.writeLong(row.minOrdinal()).writeBoolean(row.mayRepeat());
+        } else if (row.isReplayed()) {
+            writer.writeBoolean(true);
         }
         return writer.toBytes();
     }
@@ -69,17 +71,21 @@ final class RowEncoding {
                     reader.readOptional(StoredValues::readReceipt),
                     reader.readBoolean(),
                     row.sortValue());
-            return reader.getRemainingBytes() == 0
-                    ? outcome
-                    : new OutcomeRow(
-                            outcome.requestDigest(),
-                            outcome.sequence(),
-                            outcome.deadline(),
-                            null,
-                            outcome.isRecovered(),
-                            outcome.decidedMillis(),
-                            reader.readLong(),
-                            reader.readBoolean());
+            if (reader.getRemainingBytes() == 0) {
+                return outcome;
+            } else if (outcome.receipt() != null) {
+                return reader.readBoolean() ? outcome.markReplayed() : outcome;
+            }
+            return new OutcomeRow(
+                    outcome.requestDigest(),
+                    outcome.sequence(),
+                    outcome.deadline(),
+                    null,
+                    outcome.isRecovered(),
+                    outcome.decidedMillis(),
+                    reader.readLong(),
+                    reader.readBoolean(),
+                    /* isReplayed= */ false);
         });
     }
 

@@ -14,6 +14,7 @@ import org.nauset.protocol.encoding.Bytes;
  * @param decidedMillis the start of the key's retention
  * @param minOrdinal only an entry from this ordinal on replaces the row. One below it is its own, or an earlier use of the key.
  * @param mayRepeat for a row without a receipt, whether the key counts as new once every entry from minOrdinal on is read
+ * @param isReplayed true if the journal has read the receipt late, so the retention may have started at any time since its block
  */
 public record OutcomeRow(
         RequestDigest requestDigest,
@@ -23,7 +24,8 @@ public record OutcomeRow(
         boolean isRecovered,
         long decidedMillis,
         long minOrdinal,
-        boolean mayRepeat) {
+        boolean mayRepeat,
+        boolean isReplayed) {
     /** A block's time can precede its finality by a whole outage. */
     private static final Duration MAX_OUTAGE = Duration.ofDays(7);
 
@@ -43,12 +45,18 @@ public record OutcomeRow(
                 isRecovered,
                 decidedMillis,
                 receipt == null ? PendingRow.UNKNOWN_ORDINAL : receipt.leaf().ordinal() + 1,
-                /* mayRepeat= */ false);
+                /* mayRepeat= */ false,
+                /* isReplayed= */ isRecovered && receipt != null);
     }
     /** The latest time at which a receipt that is read at nowMillis may have become final. */
     public static long computeFinalMillis(Receipt receipt, long nowMillis) {
         long blockMillis = receipt.checkpoint().header().timestampMillis();
         return Math.max(blockMillis, Math.min(nowMillis, blockMillis + MAX_OUTAGE.toMillis()));
+    }
+
+    public OutcomeRow markReplayed() {
+        return new OutcomeRow(
+                requestDigest, sequence, deadline, receipt, isRecovered, decidedMillis, minOrdinal, mayRepeat, true);
     }
 
     public Bytes getKeyDigest() {

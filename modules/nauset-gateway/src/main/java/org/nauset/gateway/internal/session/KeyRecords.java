@@ -130,7 +130,9 @@ final class KeyRecords {
         } else if (mayBeEarlierUse(receipt, pending.row.minOrdinal(), pending.row.sequence())) {
             abandonRow(pending, ordinal + 1, /* mayRepeat= */ false);
         } else if (ordinal >= pending.row.minOrdinal()) {
-            addOutcome(createOutcome(receipt, pending.row.requestDigest(), pending.row.deadline()));
+            OutcomeRow outcome = createOutcome(receipt, pending.row.requestDigest(), pending.row.deadline());
+            // The row may be that of a backup, whose caller got this outcome long ago.
+            addOutcome(isNewestOfKey ? outcome : outcome.markReplayed());
             table.removeKey(pending);
             if (isNewestOfKey
                     || !retention.mayBeReusedBy(receipt, context.clock().getWallMillis())) {
@@ -297,6 +299,7 @@ final class KeyRecords {
                 addOutcome(
                         isAwaited
                                 ? createOutcome(receipt, known.requestDigest(), known.deadline())
+                                        .markReplayed()
                                 : createRecoveredOutcome(receipt));
             }
         });
@@ -455,7 +458,8 @@ final class KeyRecords {
                 /* isRecovered= */ false,
                 retention.computeDecidedMillis(),
                 minOrdinal,
-                mayRepeat));
+                mayRepeat,
+                /* isReplayed= */ false));
         pending.failWaiters(REPEAT_MESSAGE);
     }
 

@@ -23,6 +23,7 @@ import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** G4 and G5: the requests of one transaction, in the order of their arrival. */
@@ -219,10 +220,7 @@ final class RequestBatch {
                         row.deadline(),
                         row.isRecovered(),
                         createOutcome(
-                                request,
-                                row.receipt(),
-                                row.isRecovered(),
-                                request.conflictsWith(row.requestDigest()))));
+                                request, row.receipt(), row.isReplayed(), request.conflictsWith(row.requestDigest()))));
     }
 
     private void answerWithEarlierOutcome(Request request, EarlierRecords.Decided decided) {
@@ -230,6 +228,8 @@ final class RequestBatch {
             checkHistoryIsRead();
             throw createPrunedError(request, "sequence=" + decided.sequence());
         }
+        // Earlier formats do not record it. A revocation is older than the keys that it decides.
+        boolean mayBeReplayed = decided.receipt().leaf().kind() != EntryKind.REVOCATION;
         boolean isConflict = request.kind() == Request.Kind.SUBMIT
                 && decided.payloadDigest() != null
                 && (!request.addressing().isEmpty()
@@ -240,7 +240,7 @@ final class RequestBatch {
                         decided.sequence(),
                         decided.deadline(),
                         decided.isRecovered(),
-                        createOutcome(request, decided.receipt(), decided.isRecovered(), isConflict)));
+                        createOutcome(request, decided.receipt(), mayBeReplayed, isConflict)));
     }
 
     private static boolean isEarlierUse(EarlierRecords.Decided decided, @Nullable OutcomeRow row) {
@@ -250,7 +250,7 @@ final class RequestBatch {
     }
 
     private CompletableFuture<Outcome> createOutcome(
-            Request request, Receipt receipt, boolean isRecovered, boolean isConflict) {
+            Request request, Receipt receipt, boolean isReplayed, boolean isConflict) {
         // After its retention, the key may have a later entry, which only a complete journal excludes.
         boolean mayBeReused = (state == SessionState.OPENING || state == SessionState.REVOCATION_PRUNED)
                 ? records.getRetention().mayBeReusedBy(receipt, context.clock().getWallMillis())
@@ -258,13 +258,13 @@ final class RequestBatch {
         if (mayBeReused) {
             checkAllKeysAreKnown(request);
         }
-        if (isRecovered
+        if (isReplayed
                 && request.kind() == Request.Kind.SUBMIT
                 && KeyRetention.getBlockMillis(receipt) < retentionStartMillis) {
             throw new AmbiguousKeyException(
                     "idempotency_key=" + request.key() + " was not submitted: its outcome at position="
                             + receipt.leaf().position()
-                            + " is older than the key retention, and the journal has lost the time at which that"
+                            + " is older than the key retention, and the journal does not know when that"
                             + " retention began, so this may be a retry or a new payment; look the key up for that outcome, or use a new key");
         }
         if (isConflict) {

@@ -82,9 +82,34 @@ class KeyReuseTest extends ScriptedFixture {
         second.openSession();
         assertThat(getOutcome(second.submit("retained", "pay")).receipt()).isEqualTo(retainedReceipt);
         if (hasPendingRow) {
-            assertThat(getOutcome(second.submit("pending", "pay")).receipt()).isEqualTo(pendingReceipt);
+            assertThat(getOutcome(second.sendRequest(Request.Kind.FIND, "pending", ""))
+                            .receipt())
+                    .isEqualTo(pendingReceipt);
         }
         payKey(second, "new", "pay");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyThatIsPendingInAnOldBackupGivesNoSubmissionItsExpiredOutcome(boolean isArchiveDown) {
+        first.openSession();
+        first.submit("a", "rent");
+        ScriptedInstance restored = createInstance(database.createCopy());
+        Receipt receipt = ledger.orderRow(first.sentRows.get(0));
+        ledger.nowMillis += 4 * RETENTION_MILLIS;
+
+        if (isArchiveDown) {
+            restored.skipReceipts();
+        }
+        restored.openSession();
+        ledger.firstRetainedOrdinal = 0;
+        runCluster(PrunedRangeReader.MAX_PASS_INTERVAL_MILLIS, restored);
+
+        assertFailure(restored.submit("a", "rent"), AmbiguousKeyException.class);
+        assertFailure(restored.submit("a", "another amount"), AmbiguousKeyException.class);
+        assertThat(getOutcome(restored.sendRequest(Request.Kind.FIND, "a", "")).receipt())
+                .isEqualTo(receipt);
+        assertThat(restored.sentRows).isEmpty();
     }
 
     @Test

@@ -213,6 +213,18 @@ class OfflineArchiveTest extends OfflineTestBase {
     }
 
     @Test
+    void comparisonFailsOnAGapInADirectory() throws Exception {
+        Path data = TestLog.writeBlocks(directory.resolve("data"), CHAIN);
+        Path archive = TestLog.writeBlockFile(directory.resolve("archive"), 0, CHAIN.subList(0, 99));
+        TestLog.writeBlockFile(archive, 2, CHAIN.subList(199, 299));
+
+        CommandResult result = runCommand("audit", "compare", "--data-dir=" + data, "--data-dir=" + archive);
+
+        result.assertFailure("1 of 2 sources could not be read");
+        assertThat(result.output()).contains("heights=[100-199] are not stored");
+    }
+
+    @Test
     void importMergesTheValidBlocksOfACopy() throws Exception {
         Path archive = TestLog.writeBlockFile(directory.resolve("archive"), 1, CHAIN.subList(119, 199));
         List<CertifiedBlock> firstBlocks = new ArrayList<>(CHAIN.subList(0, 99));

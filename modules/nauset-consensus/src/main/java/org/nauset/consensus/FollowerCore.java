@@ -91,6 +91,9 @@ public final class FollowerCore implements EpochCore {
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
         maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
+        if (kind == Kind.RETIRED) {
+            maintenance.markRetired();
+        }
         synchronizer = new Synchronizer(context, chain, peerHeights, historyReports);
         if (kind == Kind.VALIDATOR && context.getOwnIndex() < 0) {
             // A joining validator's sources need their capacity for the newest blocks.

@@ -144,7 +144,7 @@ public final class LogReader {
             List<OfflineDirectory> listedArchives = listArchives();
             storedHeights = readHeights(listedArchives, logHeights);
             lastFileHeight = listedArchives.stream()
-                    .mapToLong(OfflineDirectory::getLastFileHeight)
+                    .mapToLong(LogReader::readLastFileHeight)
                     .reduce(lastFileHeight, Math::max);
         }
         return storedHeights;
@@ -193,6 +193,14 @@ public final class LogReader {
                     disk instanceof BucketDisk
                             ? "the bucket lists no block file of this cluster"
                             : "no log found; expected a data or archive directory");
+        }
+    }
+
+    private static long readLastFileHeight(OfflineDirectory archive) {
+        try {
+            return archive.readLastFileHeight();
+        } catch (IOException exception) {
+            throw createException(archive.getDisk(), exception);
         }
     }
 

@@ -139,6 +139,11 @@ final class StoredBlocks implements BlockArchive {
     }
 
     @Override
+    public LongRanges getUnarchivedHeights() {
+        return history.getUnarchivedHeights();
+    }
+
+    @Override
     public long findMissingHeight(long fromHeight) {
         BlockTiers tiers = history.getTiers();
         LongRanges heights = tiers.hasFailedLookup() ? LongRanges.EMPTY : tiers.getHeights();

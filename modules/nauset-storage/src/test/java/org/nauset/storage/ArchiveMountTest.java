@@ -34,6 +34,22 @@ class ArchiveMountTest extends StoreTestBase {
         fixture.assertStored(1, 280);
     }
 
+    @Test
+    void claimsNoBlockThatARevertedVolumeHasLost() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 45);
+        TestDisk snapshotDisk = createDisk("snapshot");
+        archiveDisk.copyFilesTo(snapshotDisk, "");
+        fixture.runRounds(46, 305);
+
+        Files.move(archiveDisk.directory, directory.resolve("reverted"));
+        Files.move(snapshotDisk.directory, archiveDisk.directory);
+        fixture.advanceTime(2000);
+
+        assertThat(fixture.getArchive().getStoredHeights())
+                .isEqualTo(LongRanges.of(1, 39).unite(fixture.getArchive().getLogHeights()));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void leavesTheMountPointEmptyAfterADetachmentAtAnyChange(int changeCount) {

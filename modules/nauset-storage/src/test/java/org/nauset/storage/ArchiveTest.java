@@ -452,6 +452,22 @@ class ArchiveTest extends StoreTestBase {
     }
 
     @Test
+    void archivesTheLastBlocksOfAChainThatHasEnded() throws IOException {
+        openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
+        long firstHeight = 1;
+        for (long lastHeight : List.of(25, 27, 43)) {
+            fixture.runRounds(firstHeight, lastHeight);
+            fixture.advanceTime(11_000);
+            firstHeight = lastHeight + 1;
+
+            LogReader reader = LogReader.open(TestStore.SETTINGS, List.of(archiveDisk));
+            assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, lastHeight));
+            assertThat(reader.readLastExpectedHeight()).isEqualTo(lastHeight);
+            assertThat(archiveDisk.listNames(".end")).hasSize(1);
+        }
+    }
+
+    @Test
     void abandonsAGapThatNoPeerSuppliesUntilItIsFilled() {
         openStore(initializeArchive(StoreSettings.UNLIMITED_RETENTION));
         fixture.runRounds(1, 25);

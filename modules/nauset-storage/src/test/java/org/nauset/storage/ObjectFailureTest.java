@@ -228,7 +228,7 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         fixture.runRounds(1, 44);
         fixture.installSnapshot(57);
         fixture.getStore().setUnobtainableHeights(LongRanges.of(45, 57));
-        fixture.runRounds(58, 305);
+        fixture.runRounds(58, 299);
         fixture.advanceTime(PROBE_MILLIS);
         assertThat(getObjectStatus().lagFileCount()).isZero();
         LongRanges heights = LongRanges.of(13, 44).unite(LongRanges.of(58, 299));
@@ -266,7 +266,7 @@ class ObjectFailureTest extends ObjectStorageTestBase {
     void releasesNothingWhileRelease030AcceptsTheArchive() throws IOException {
         objectStore.fault = Fault.ABSENT;
         openStore(initializeObjects(1));
-        fixture.runRounds(1, 305);
+        fixture.runRounds(1, 299);
         // The marker of an archive without a block of protocol version 4.
         StoreFiles files = StoreFiles.createForBlockFiles(archiveDisk, TestStore.SETTINGS);
         files.publishFile(files.createBuilder(FileKind.ARCHIVE_MARKER, 0));
@@ -277,7 +277,7 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         assertThat(files.hasOutdatedArchiveMarker()).isTrue();
         assertReadableOffline(openReader(), 299);
 
-        fixture.runRounds(306, 315);
+        fixture.runRounds(300, 315);
         assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(15);
     }
 

@@ -76,14 +76,27 @@ public final class DirectorySource implements ValidatorSource {
                 : EpochChain.create(genesis);
     }
 
+    /** A gap fails the stream only at its end, because a later block may prove a conflict. */
     @Override
     public Stream<BlockHeader> readHeaders() {
-        return verifyBlocks(getFirstExpectedHeight())
+        Stream<BlockHeader> headers = verifyBlocks(getFirstExpectedHeight())
                 .filter(result -> result instanceof ValidBlock || !isRemoved(result.height()))
                 .map(result -> switch (result) {
                     case ValidBlock block -> block.header();
                     case InvalidBlock block -> throw new MalformedException(block.reason());
                 });
+        return Stream.concat(headers, Stream.of(reader.get()).<BlockHeader>mapMulti((source, _) -> checkGaps(source)));
+    }
+
+    /** The heights before the first stored one count as pruned. */
+    private void checkGaps(LogReader source) {
+        LongRanges heights = source.readStoredHeights().intersect(LongRanges.from(getFirstExpectedHeight()));
+        LongRanges gaps = LongRanges.of(
+                        heights.isEmpty() ? getFirstExpectedHeight() : heights.getFirst(), getLastHeight())
+                .subtract(heights);
+        if (!gaps.isEmpty() && !isRemoved(gaps.getLast())) {
+            throw new CommandException("the blocks at heights=" + gaps + " are not stored");
+        }
     }
 
     public long getFirstExpectedHeight() {

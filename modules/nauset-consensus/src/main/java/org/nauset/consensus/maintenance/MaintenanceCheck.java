@@ -44,6 +44,7 @@ public final class MaintenanceCheck {
     private long nextRefreshMillis = Long.MIN_VALUE;
     private BitSet connectedPeers = new BitSet();
     private boolean hasEpochOrdered;
+    private boolean isRetired;
     /** The certified height of one to two times REPORT_DELAY_MILLIS ago. */
     private long reportableHeight = Long.MAX_VALUE - 1;
 
@@ -65,6 +66,11 @@ public final class MaintenanceCheck {
         newestRounds = new long[context.getValidatorCount()];
         signingUntilMillis = new long[context.getValidatorCount()];
         Arrays.fill(signingUntilMillis, Long.MIN_VALUE);
+    }
+
+    /** Peers serve no block to a removed validator, so its archive can be completed only from its own log. */
+    public void markRetired() {
+        isRetired = true;
     }
 
     /** The peer may have restarted, so only its later units count. */
@@ -194,7 +200,11 @@ public final class MaintenanceCheck {
                 .intersect(LongRanges.of(1, reportableHeight))
                 .subtract(HistoryReports.findCommonHeights(peerReports, copyCount));
         if (scarceHeights.isEmpty()) {
-            return null;
+            LongRanges unarchivedHeights = isRetired ? archive.getUnarchivedHeights() : LongRanges.EMPTY;
+            return unarchivedHeights.isEmpty()
+                    ? null
+                    : "the archive still lacks blockCount=" + unarchivedHeights.countValues()
+                            + " of this log, which no peer would supply to a removed validator";
         }
         return "fewer than " + copyCount + " peers report blockCount=" + scarceHeights.countValues()
                 + " of this log, from height=" + scarceHeights.getFirst() + " to " + scarceHeights.getLast();

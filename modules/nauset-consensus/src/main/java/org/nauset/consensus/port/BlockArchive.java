@@ -46,6 +46,9 @@ public interface BlockArchive {
     /** The stored heights in the data directory alone. Does not block. */
     LongRanges getLogHeights();
 
+    /** The heights in the data directory that a configured archive must hold, and lacks. Does not block. */
+    LongRanges getUnarchivedHeights();
+
     /**
      * The lowest height >= max(fromHeight, first retained height) that is not stored, or that a failed lookup has recently
      * been unable to search. Does not block.

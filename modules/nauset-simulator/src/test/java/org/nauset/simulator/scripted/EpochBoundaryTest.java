@@ -27,9 +27,11 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.simulator.cluster.ProcessTiming;
 import org.nauset.simulator.crypto.SimulatedSecretStore;
+import org.nauset.simulator.disk.SimulatedDisk;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.simulator.scripted.ScriptedCluster.Delivery;
+import org.nauset.storage.StoreSettings;
 
 /** A quorum crosses an epoch boundary whichever validators hold its last blocks, and whatever their disks have lost. */
 class EpochBoundaryTest {
@@ -252,6 +254,24 @@ class EpochBoundaryTest {
         }
 
         cluster.waitUntil("epoch=1", () -> changes.getEpoch(3) == 1);
+    }
+
+    @Test
+    void retiredValidatorMayBeWipedOnlyOnceItsArchiveIsComplete() {
+        startCluster(script -> {
+            script.validatorCount = 5;
+            script.storeCustomizer = settings -> settings.withFileBlockCount(10_000)
+                    .withRetention(StoreSettings.UNLIMITED_RETENTION, new SimulatedDisk());
+        });
+        long lastHeight =
+                changes.changeCommittee(proposal -> proposal.removeMember(4)).startHeight();
+        changes.waitForRole(4, EpochStatus.Role.RETIRED);
+
+        cluster.waitUntil(
+                "the permission", () -> cluster.getStatus(4).maintenance().wipeObstacle() == null);
+
+        assertThat(cluster.getValidator(4).getDisk().getArchive().readIntactHeights())
+                .isEqualTo(LongRanges.of(1, lastHeight));
     }
 
     @Test

@@ -311,7 +311,7 @@ public final class StoreFiles {
 
     private String formatSubdirectory(FileKind kind, long number) {
         return switch (kind) {
-            case SNAPSHOT, ARCHIVE_MARKER, STAGED_BLOCKS, IMPORTED_BLOCKS -> Disk.ROOT;
+            case SNAPSHOT, ARCHIVE_MARKER, END_MARK, STAGED_BLOCKS, IMPORTED_BLOCKS -> Disk.ROOT;
             case SUMMARY ->
                 formatSubdirectory(
                         dataKind, FileGroup.decodeSummaryNumber(number).getLastNumber());

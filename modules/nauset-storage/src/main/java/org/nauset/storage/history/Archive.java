@@ -174,6 +174,12 @@ public final class Archive {
                 : archiver.getScrubber().getScrubbedHeight();
     }
 
+    /** The data directory's blocks that the archive is not known to hold. */
+    LongRanges getUnarchivedHeights() {
+        Mount current = mount;
+        return current == null ? data.getTiers().getHeights() : findUnarchivedHeights(current);
+    }
+
     HistoryStatus.ArchiveStatus getStatus() {
         Mount current = mount;
         String problem = timedReads.hasAbandonedRead()
@@ -182,10 +188,9 @@ public final class Archive {
         if (problem == null && current != null) {
             problem = current.releaseCheck().findProblem();
         }
-        LongRanges unarchivedHeights = current == null ? data.getTiers().getHeights() : findUnarchivedHeights(current);
         return new HistoryStatus.ArchiveStatus(
                 problem,
-                unarchivedHeights.countValues(),
+                getUnarchivedHeights().countValues(),
                 freeBytes,
                 integrity.getStatus(
                         archiver == null
@@ -291,10 +296,22 @@ public final class Archive {
         }
         try {
             checkMarker();
+            checkNewestFile(current);
             return current;
         } catch (IOException exception) {
             closeMount();
             throw exception;
+        }
+    }
+
+    /** A volume that has been reverted to a snapshot keeps its marker, but no longer has what its index in memory lists. */
+    private void checkNewestFile(Mount current) throws IOException {
+        long number = current.files().getIndex().getCoverage().fileNumbers().getLast();
+        if (number != LongRanges.NONE
+                && !files.hasFile(FileKind.INDEX, number)
+                && !files.hasFile(FileKind.BLOCKS, number)) {
+            throw new IOException("the newest file=" + FileKind.BLOCKS.formatName(number)
+                    + " has disappeared, so the archive is opened again");
         }
     }
 

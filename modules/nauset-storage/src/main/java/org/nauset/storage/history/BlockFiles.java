@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.Locations;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.StoreFiles;
@@ -138,6 +139,15 @@ final class BlockFiles implements Closeable {
             files.evictDataFile(number);
         } finally {
             closeStagedFile(number);
+        }
+    }
+
+    /** Tells offline readers that the file of height lacks no later block, because the chain has ended there. */
+    void writeEndMark(long height) throws IOException {
+        LongRanges earlierHeights = FileListing.listRoot(files.getDisk()).getNumbers(FileKind.END_MARK);
+        files.publishFile(files.createBuilder(FileKind.END_MARK, height));
+        for (long earlierHeight : earlierHeights.subtract(LongRanges.of(height))) {
+            files.deleteFile(FileKind.END_MARK, earlierHeight);
         }
     }
 

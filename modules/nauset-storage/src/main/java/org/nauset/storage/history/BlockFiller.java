@@ -16,7 +16,7 @@ import org.nauset.storage.log.BlockRecords.BlockContent;
  * lacking is copied from the supply, taken from files that an operator has added, or requested from peers.
  */
 final class BlockFiller {
-    /** A file that waits this long for a peer's block is published with its gaps, and completed later. */
+    /** A file that waits this long for a peer's block, or for the next certified one, is published with its gaps, and completed later. */
     private static final long IDLE_TIMEOUT_MILLIS = 10_000;
 
     /** Each holds a file descriptor and its postings. Parallel downloads leave up to two incomplete files each. */
@@ -55,6 +55,9 @@ final class BlockFiller {
     private volatile LongRanges deferredHeights = LongRanges.EMPTY;
 
     private long deferralEndMillis;
+
+    private long observedTipHeight = LongRanges.NONE;
+    private long tipChangeMillis;
 
     /** @param optionalHeights are neither copied nor requested, but served if an operator adds their files */
     BlockFiller(
@@ -96,6 +99,10 @@ final class BlockFiller {
     boolean runStep() throws IOException {
         if (context.nowMillis >= deferralEndMillis) {
             deferredHeights = LongRanges.EMPTY;
+        }
+        if (context.tipHeight != observedTipHeight) {
+            observedTipHeight = context.tipHeight;
+            tipChangeMillis = context.nowMillis;
         }
         discoverFiles();
         for (int actionCount = 0; actionCount < MAX_ACTIONS_PER_STEP; actionCount++) {
@@ -180,6 +187,14 @@ final class BlockFiller {
             if (requiredHeights.get().intersect(getFileHeights(number)).isEmpty()) {
                 target.closeStagedFile(number);
             } else if (!awaitsPeers && remainingHeights.intersect(localHeights).isEmpty()) {
+                publishFile(number);
+                hasPublished = true;
+            } else if (context.nowMillis - tipChangeMillis >= IDLE_TIMEOUT_MILLIS
+                    && !changingNumbers.contains(number)
+                    && number == target.getFileNumber(observedTipHeight)
+                    && remainingHeights.intersect(supply.getHeights()).isEmpty()) {
+                // The next block may never come, as at a removed validator.
+                target.writeEndMark(observedTipHeight);
                 publishFile(number);
                 hasPublished = true;
             }

@@ -131,6 +131,10 @@ public final class History {
         return archive == null ? getDataHeights() : getDataHeights().unite(archive.getVerifiedHeights());
     }
 
+    public LongRanges getUnarchivedHeights() {
+        return archive == null ? LongRanges.EMPTY : archive.getUnarchivedHeights();
+    }
+
     public boolean hasUnreadableBlocks() {
         BlockTiers tiers = getTiers();
         return (archive != null && getArchiveTiers().listTiers().isEmpty())

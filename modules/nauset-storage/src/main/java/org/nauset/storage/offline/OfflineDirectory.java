@@ -21,6 +21,7 @@ import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.ReadOnlyDisk;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.RecordFile;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.index.EntryKey;
@@ -111,11 +112,16 @@ public final class OfflineDirectory {
         return files.getDisk();
     }
 
-    /** The last height of the last block file, which is published only when the chain has passed it, or 0. */
-    public long getLastFileHeight() {
-        return fileBlockCount == 0 || numbers.isEmpty()
-                ? 0
-                : files.getFileHeights(numbers.getLast()).getLast();
+    /** The last height of the last block file, or 0. The chain has passed that height, unless an end mark names an earlier one. */
+    public long readLastFileHeight() throws IOException {
+        if (fileBlockCount == 0 || numbers.isEmpty()) {
+            return 0;
+        }
+        LongRanges heights = files.getFileHeights(numbers.getLast());
+        LongRanges endHeights = FileListing.listRoot(files.getDisk())
+                .getNumbers(FileKind.END_MARK)
+                .intersect(heights);
+        return (endHeights.isEmpty() ? heights : endHeights).getLast();
     }
 
     /** The stored heights. For a damaged block file these include the ones that it has lost, and reading them fails. */

@@ -253,6 +253,11 @@ final class InMemoryLedger implements ClientDirectory, BlockArchive {
     }
 
     @Override
+    public LongRanges getUnarchivedHeights() {
+        return LongRanges.EMPTY;
+    }
+
+    @Override
     public LongRanges getLogHeights() {
         return getStoredHeights();
     }

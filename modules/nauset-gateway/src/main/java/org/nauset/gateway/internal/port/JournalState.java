@@ -40,7 +40,7 @@ public record JournalState(
             this(ordinal, ordinal + 1, endMillis);
         }
 
-        UnknownEntries withoutLostKeys() {
+        public UnknownEntries withoutLostKeys() {
             return new UnknownEntries(ordinal, endOrdinal, 0);
         }
     }

@@ -83,9 +83,8 @@ final class KeyRecords {
         return retention;
     }
 
-    /** Those on which a key may still depend. */
     List<PrunedRange> listPrunedRanges() {
-        unreadEntries.abandonExpiredRanges(retention.computeStartMillis());
+
         return unreadEntries.listPrunedRanges();
     }
 
@@ -268,6 +267,7 @@ final class KeyRecords {
 
     void commitChanges() throws JournalException {
         writeChanges();
+        unreadEntries.applyRetention(retention.computeStartMillis());
         journal.commitChanges(new JournalState(
                 nextOrdinal,
                 sessionNumber,

@@ -98,14 +98,26 @@ final class UnreadEntries {
         });
     }
 
-    /** No key depends on a range that was recorded before retentionStartMillis, so it is no longer requested. */
-    void abandonExpiredRanges(long retentionStartMillis) {
+    /**
+     * Forgets the keys that entries before retentionStartMillis may have, like expired outcomes, so that a longer retention revives no
+     * refusal. No key depends on a range that was recorded before that time, so it is no longer requested.
+     */
+    void applyRetention(long retentionStartMillis) {
+        prunedRanges.replaceAll(range ->
+                new PrunedRange(forgetExpiredKeys(range.entries(), retentionStartMillis), range.recordedMillis()));
+        if (unattributedEntries != null) {
+            unattributedEntries = forgetExpiredKeys(unattributedEntries, retentionStartMillis);
+        }
         for (PrunedRange range : listPrunedRanges()) {
             if (range.recordedMillis() < retentionStartMillis) {
                 prunedRanges.remove(range);
                 addUnattributedEntries(range.entries());
             }
         }
+    }
+
+    private static UnknownEntries forgetExpiredKeys(UnknownEntries entries, long retentionStartMillis) {
+        return entries.endMillis() < retentionStartMillis ? entries.withoutLostKeys() : entries;
     }
 
     private static PrunedRange mergeRanges(PrunedRange lower, PrunedRange upper) {

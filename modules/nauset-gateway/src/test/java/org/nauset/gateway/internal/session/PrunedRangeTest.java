@@ -125,4 +125,30 @@ class PrunedRangeTest extends ScriptedFixture {
 
         assertThat(first.submit("new", "pay").isCompletedExceptionally()).isEqualTo(excessMillis == 0);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longerRetentionRevivesNoRefusal(boolean wasRefusing) {
+        ScriptedInstance lost = createInstance(new MemoryDatabase());
+        lost.openSession();
+        payKey(lost, "pruned", "pay");
+        ledger.prunedEndMillis = ledger.nowMillis;
+        ledger.nowMillis += wasRefusing ? RETENTION_MILLIS / 2 : 2 * RETENTION_MILLIS;
+        first.skipReceipts();
+        first.openSession();
+        runCluster(1000, first);
+        ledger.nowMillis += RETENTION_MILLIS * 3 / 4;
+        first.openSession();
+        first.machine.close();
+
+        ScriptedInstance second = new ScriptedInstance(
+                ledger,
+                database,
+                ScriptedInstance.SECRET,
+                nonces::incrementAndGet,
+                ScriptedInstance.KEY_RETENTION.multipliedBy(10));
+        second.openSession();
+
+        payKey(second, "new", "pay");
+    }
 }

@@ -59,12 +59,21 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     private boolean isChannelOpen;
 
     ScriptedInstance(ScriptedLedger ledger, MemoryDatabase database, RequestSecret secret, LongSupplier nonceSource) {
+        this(ledger, database, secret, nonceSource, KEY_RETENTION);
+    }
+
+    ScriptedInstance(
+            ScriptedLedger ledger,
+            MemoryDatabase database,
+            RequestSecret secret,
+            LongSupplier nonceSource,
+            Duration keyRetention) {
         this.ledger = ledger;
         this.secret = secret;
         JournalPort journal =
                 new MemoryJournalPort(database, new JournalContext(Digest.ZERO, Digest.ZERO, 0, secret, this));
         machine = new GatewayStateMachine(
-                new InstanceContext(journal, this, this, nonceSource, secret, KEY_RETENTION), () -> {});
+                new InstanceContext(journal, this, this, nonceSource, secret, keyRetention), () -> {});
     }
 
     static PendingRow createRow(String key, String payload, long sequence) {

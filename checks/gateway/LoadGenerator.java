@@ -137,7 +137,7 @@ public final class LoadGenerator {
         List<Load> loads = new ArrayList<>();
         if (port != 0) {
             HttpSender http = new HttpSender(
-                    port, Files.readString(Path.of(arguments[1])), new ConcurrentLinkedDeque<>(), new Semaphore(MAX_CONNECTION_COUNT));
+                    port, Files.readString(Path.of(arguments[1])).strip(), new ConcurrentLinkedDeque<>(), new Semaphore(MAX_CONNECTION_COUNT));
             loads.add(new Load(key -> CompletableFuture.runAsync(() -> http.sendPayment(key), Thread::startVirtualThread), totalCount));
         }
         if (arguments.length > 5) {

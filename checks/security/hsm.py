@@ -211,18 +211,23 @@ def wait_for_erasure(key_directory: Path) -> None:
 
 
 def check_erasure(deployment: HsmDeployment) -> None:
-    """After a refresh, a backup of the earlier shares is useless."""
+    """After a refresh, a backup of the earlier shares is useless, but an obsolete file does not prevent a start."""
+    wait_for_erasure(deployment.get_directory(1) / "keys/epochs")
     (share_file,) = deployment.get_directory(1).glob("keys/epochs/epoch-1-*-shares")
-    backup = share_file.read_bytes()
+    backup_directory = deployment.directory / "backup"
+    shutil.copytree(deployment.get_directory(1), backup_directory, ignore=shutil.ignore_patterns("data", "*-share.key", "*.tmp"))
     approve_change(deployment, [0, 1, 3, 4])
     wait_for_epoch(deployment, 2)
     for index in (0, 1, 4):
         wait_for_erasure(deployment.get_directory(index) / "keys/epochs")
         check_wrapped(deployment, index)
-    share_file.touch(0o600)
-    share_file.write_bytes(backup)
-    check_failure("the token lacks the wrapping key", "validator", "run", "--config", deployment.get_config(1, "validator"))
-    share_file.unlink()
+    check_failure("the token lacks the wrapping key", "validator", "run", "--config", backup_directory / "validator.toml")
+    assert not list(deployment.directory.glob("bank-*/keys/*-share.key"))
+    deployment.validators[1].kill_process()
+    shutil.copy(backup_directory / "keys/epochs" / share_file.name, share_file)
+    deployment.start_validator(1)
+    deployment.wait_for_validators()
+    wait_for_erasure(share_file.parent)
 
 
 def recover_with_new_key(deployment: HsmDeployment, key_uri: str) -> None:

@@ -182,8 +182,7 @@ def reconfigure_cluster(cluster: Cluster) -> None:
     cluster.wait_for_receipts()
     check_refusals(cluster)
 
-    for share_file in Path(directory, "keys").glob("*-share.key"):
-        share_file.unlink()
+    cluster.wait_until("the genesis shares are erased", lambda: not list(Path(directory, "keys").glob("*-share.key")))
     cluster.restart_validator(REPLACED_INDEX, CURRENT, "data")
     # Meanwhile a quorum needs both the added validator and the new key.
     cluster.restart_validator(1, CURRENT)

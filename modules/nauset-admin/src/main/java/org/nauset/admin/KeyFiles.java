@@ -1,13 +1,15 @@
 package org.nauset.admin;
 
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Objects;
+import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.SecretKeyFile;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.key.Hsm;
@@ -34,11 +36,21 @@ public final class KeyFiles {
         };
     }
 
-    /** Copies a key file's key into an HSM, and has the copy sign once, because the caller may delete the file. */
+    /** Copies the key of a key file, or a validator's replacement key, into an HSM. */
     public static SigningKey importKey(Path file, KeyUri uri) {
-        SigningKey key = Hsm.loadImplementation().importSigningKey(uri, SecretKeyFile.read(file));
-        key.sign("nauset key import".getBytes(StandardCharsets.US_ASCII));
-        return key;
+        return Hsm.loadImplementation().importVerifiedKey(uri, readSeed(file));
+    }
+
+    /** An epoch key directory holds a replacement key as a raw seed. */
+    static byte[] readSeed(Path file) {
+        try {
+            return EpochSecrets.isValidatorKeyName(String.valueOf(file.getFileName()))
+                            && Files.size(file) == Ed25519Keys.SEED_SIZE_BYTES
+                    ? Files.readAllBytes(file)
+                    : SecretKeyFile.read(file);
+        } catch (IOException exception) {
+            throw new ConfigException(file, exception);
+        }
     }
 
     /** Writes and returns a new 32-byte seed. Creates missing directories with mode 0700; fails if the file exists. */

@@ -2,9 +2,14 @@ package org.nauset.cli.validator;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.validator.OfflineStore;
+import org.nauset.admin.validator.StoredEpochs;
 import org.nauset.cli.ConfigOption;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.storage.ArchiveSetup;
 import org.nauset.storage.StoreSettings;
@@ -78,7 +83,7 @@ public final class ValidatorCommand {
         System.err.println("Marked " + storage.archiveDirectory() + " as the archive.");
     }
 
-    @Command(name = "generate-tls", description = "Writes a new TLS identity that the validator key endorses.")
+    @Command(name = "generate-tls", description = "Writes a new TLS identity that the validator's keys endorse.")
     void generateTlsIdentity(
             @Mixin ConfigOption configOption,
             @Option(names = "--output", required = true, paramLabel = "FILE", description = "The new PEM file.")
@@ -87,10 +92,13 @@ public final class ValidatorCommand {
         if (config.credentials().wrapper().uri() != null) {
             throw new CommandException("with key_uri, the validator generates a new TLS identity at each start");
         }
-        TlsIdentity.generate(
-                        config.genesis().computeSigningContext(),
+        EpochChain epochs = StoredEpochs.readKeyDirectory(config.credentials().epochKeyDirectory(), config.genesis())
+                .appendLaterEpochs(config.importedProofs());
+        List<SigningKey> keys = config.credentials()
+                .listEndorsingKeys(
                         config.validatorIndex(),
-                        config.credentials().validatorKey())
+                        epochs.getEpochs().reversed().stream().map(Epoch::committee));
+        TlsIdentity.generate(config.genesis().computeSigningContext(), config.validatorIndex(), keys)
                 .write(outputFile);
         System.err.println("Wrote " + outputFile + ". To use it, set tls_identity_file and restart the validator.");
     }

@@ -1,7 +1,9 @@
 package org.nauset.consensus.port;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -20,6 +22,12 @@ public interface SecretStore {
     void writeSecret(String name, Bytes value);
 
     void eraseSecret(String name);
+
+    /** Erases the genesis shares, which are kept outside this store, unless epoch uses them. */
+    default void eraseGenesisShares(Epoch epoch) {}
+
+    /** Destroys the keys in an HSM that wrap no stored value, and whose group name is obsolete. */
+    default void destroyUnusedKeys(Predicate<String> isObsoleteGroup) {}
 
     /** Returns the key in an HSM that a stored value names, or null if there is none. */
     default @Nullable SigningKey findReferencedKey(Bytes reference) {

@@ -20,6 +20,8 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Member;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,8 @@ public final class EpochSecrets {
     /** The groups are the epoch that an attempt would start, its counter, and the item. */
     private static final Pattern ATTEMPT_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-(\\d{1,18})-(.+)");
 
+    private static final Pattern ATTEMPT_GROUP_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-.+");
+
     private final SecretStore store;
     private final SignatureSchemes schemes;
     private final SigningKey configuredKey;
@@ -50,7 +54,7 @@ public final class EpochSecrets {
         private final String prefix;
 
         private AttemptSecrets(int epoch, long counter) {
-            prefix = "epoch-" + epoch + "-attempt-" + counter + "-";
+            prefix = formatAttemptPrefix(epoch, counter);
         }
 
         /** The seed is durable before its first use, so that the dealer repeats the same dealing after a restart. */
@@ -85,7 +89,7 @@ public final class EpochSecrets {
         }
     }
 
-    /** @param genesisShares null for a later member, or once the operator has destroyed them */
+    /** @param genesisShares null for a later member, or once they are erased */
     public EpochSecrets(
             SecretStore store, SignatureSchemes schemes, SigningKey configuredKey, @Nullable SharePair genesisShares) {
         this.store = store;
@@ -118,6 +122,11 @@ public final class EpochSecrets {
     public static boolean isSecretName(String name) {
         return ATTEMPT_NAME.matcher(name).matches()
                 || VALIDATOR_KEY_NAME.matcher(name).lookingAt();
+    }
+
+    /** True for the name under which {@link #addValidatorKey} or {@link #addKeyReference} stores a key. */
+    public static boolean isValidatorKeyName(String name) {
+        return VALIDATOR_KEY_NAME.matcher(name).matches();
     }
 
     /** Finds a key that {@link #addValidatorKey} has stored. */
@@ -237,10 +246,47 @@ public final class EpochSecrets {
     }
 
     /** Erases everything up to epoch, except the member's shares in it. */
-    void eraseEarlierEpochs(Epoch epoch, int memberIndex) {
+    public void eraseEarlierEpochs(Epoch epoch, int memberIndex) {
         SharePair current = findShares(epoch, memberIndex);
         eraseItems(item -> item.epoch <= epoch.getNumber()
                 && readShares(item).filter(shares -> shares.equals(current)).isEmpty());
+        store.eraseGenesisShares(epoch);
+        // The files of some wrapping keys may be lost. A later key, or any key while the current shares are missing
+        // here,
+        // may wrap the current shares in a backup or at a standby.
+        long sharesEpoch = epoch.committee().findRecipient(memberIndex) == null
+                ? epoch.getNumber()
+                : listItems().stream()
+                        .filter(item -> item.holdsShares && item.epoch <= epoch.getNumber())
+                        .mapToLong(AttemptItem::epoch)
+                        .min()
+                        .orElse(0);
+        store.destroyUnusedKeys(groupName -> {
+            Matcher match = ATTEMPT_GROUP_NAME.matcher(groupName);
+            return match.matches() && Long.parseLong(match.group(1)) <= sharesEpoch;
+        });
+    }
+
+    /** True if the secret belongs to an attempt that has ended in chain, and holds no shares of its newest epoch. */
+    public static boolean isObsolete(String secretName, EpochChain chain) {
+        Matcher match = ATTEMPT_NAME.matcher(secretName);
+        if (!match.matches()
+                || Long.parseLong(match.group(1)) > chain.getNewest().getNumber()) {
+            return false;
+        }
+        for (EpochProof proof : chain.getProofs().reversed()) {
+            long counter = proof.start().createReadyRecord(proof.keys()).counter();
+            if (secretName.equals(formatAttemptPrefix(proof.getEpochNumber(), counter) + SHARES_ITEM)) {
+                return false;
+            } else if (!proof.start().proposal().keepsShares()) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private static String formatAttemptPrefix(int epoch, long counter) {
+        return "epoch-" + epoch + "-attempt-" + counter + "-";
     }
 
     private void eraseItems(Predicate<AttemptItem> isObsolete) {

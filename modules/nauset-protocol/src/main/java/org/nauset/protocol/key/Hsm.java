@@ -1,5 +1,7 @@
 package org.nauset.protocol.key;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,21 @@ public interface Hsm {
     /** @throws ConfigException if the token has another key with that name */
     SigningKey importSigningKey(KeyUri uri, byte[] seed);
 
+    /** Like {@link #importSigningKey}, but the copy signs once, because the caller may then delete seed. */
+    default SigningKey importVerifiedKey(KeyUri uri, byte[] seed) {
+        SigningKey key = importSigningKey(uri, seed);
+        key.sign("nauset key import".getBytes(StandardCharsets.US_ASCII));
+        return key;
+    }
+
     /** Encrypts with the AES-GCM key of that name, which is generated unless it exists. The result identifies the key. */
     byte[] wrapSecret(KeyUri uri, byte[] associatedData, byte[] secret);
 
     /** @throws ConfigException if the token lacks the key, or if wrappedSecret or associatedData has changed */
     byte[] unwrapSecret(KeyUri.Token token, byte[] associatedData, byte[] wrappedSecret);
+
+    /** The labels of all AES keys in the token. */
+    List<String> listWrappingKeyLabels(KeyUri.Token token);
 
     /** Destroys the AES keys of that name, if any. */
     void destroyWrappingKey(KeyUri uri);

@@ -12,6 +12,7 @@ import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -32,6 +33,7 @@ import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
 import org.nauset.protocol.crypto.SigningKey;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.TextFiles;
@@ -124,6 +126,16 @@ public final class TlsIdentity {
             throw new IllegalStateException("cannot encode the TLS identity", e);
         }
         TextFiles.writeSecretText(file, text.toString());
+    }
+
+    public boolean isEndorsedBy(SigningContext context, int validatorIndex, Bytes validatorPublicKey) {
+        try {
+            ValidatorTrustManager.createForValidator(context, validatorIndex, validatorPublicKey)
+                    .checkCertificate(getCertificate());
+            return true;
+        } catch (CertificateException exception) {
+            return false;
+        }
     }
 
     public X509Certificate getCertificate() {

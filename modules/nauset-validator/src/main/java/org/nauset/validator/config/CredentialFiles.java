@@ -1,14 +1,15 @@
 package org.nauset.validator.config;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
-import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.consensus.epoch.StoredProofs;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.SecretStoreException;
@@ -20,6 +21,7 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.ConfigFile;
@@ -33,6 +35,7 @@ import org.nauset.protocol.key.KeyUri;
 import org.nauset.protocol.key.SecretWrapper;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.protocol.tls.ValidatorTrustManager;
+import org.slf4j.LoggerFactory;
 
 /**
  * The paths of a validator's secret keys.
@@ -58,8 +61,8 @@ import org.nauset.protocol.tls.ValidatorTrustManager;
 @Setting(
         key = "checkpoint_share_file",
         defaultValue = "keys/checkpoint-share.key",
-        description = "The genesis share of the checkpoint key. Both shares may be missing once"
-                + " `epoch_key_directory` has content.")
+        description = "The genesis share of the checkpoint key. The validator deletes both files once a"
+                + " reconfiguration has replaced the shares.")
 @Setting(
         key = "epoch_key_directory",
         defaultValue = "keys/epochs",
@@ -104,14 +107,19 @@ record CredentialFiles(
     private ValidatorCredentials readCredentials(Genesis genesis, int validatorIndex, List<EpochProof> importedProofs) {
         SecretWrapper wrapper = SecretWrapper.createForValidator(
                 keyUri, genesis.computeSigningContext().clusterId().toBytes(), validatorIndex);
-        WrappingSecretStore store = new WrappingSecretStore(epochKeyDirectory, wrapper);
+        GenesisShareFiles shareFiles = new GenesisShareFiles(
+                beaconShareFile,
+                checkpointShareFile,
+                validatorIndex < genesis.getValidatorCount() ? genesis.members().get(validatorIndex) : null);
+        WrappingSecretStore store = new WrappingSecretStore(epochKeyDirectory, wrapper, shareFiles);
+        Supplier<EpochChain> chain = Suppliers.memoize(() -> readChain(genesis, store, importedProofs));
         List<String> storedNames = store.listNames();
         storedNames.stream()
                 .filter(EpochSecrets::isSecretName)
                 .map(epochKeyDirectory::resolve)
                 .filter(Files::exists)
                 .forEach(CredentialFiles::checkPermissions);
-        store.checkSecrets();
+        store.checkSecrets(name -> EpochSecrets.isObsolete(name, chain.get()));
         boolean usesKeyFile = keyUri == null && !Files.notExists(validatorKeyFile);
         SigningKey validatorKey;
         if (usesKeyFile) {
@@ -120,7 +128,7 @@ record CredentialFiles(
         } else {
             validatorKey = keyUri != null
                     ? new KeySource.HsmKey(keyUri).openKey()
-                    : loadReplacementKey(genesis, validatorIndex, store, importedProofs);
+                    : loadReplacementKey(validatorIndex, store, chain.get());
         }
         Bytes publicKey = Bytes.wrap(validatorKey.getPublicKey());
         int genesisIndex = Lists.transform(genesis.members(), GenesisMember::validatorPublicKey)
@@ -138,42 +146,45 @@ record CredentialFiles(
         boolean hasShares = validatorIndex < genesis.getValidatorCount()
                 && Files.exists(beaconShareFile)
                 && Files.exists(checkpointShareFile);
-        // The identity in the file would belong to a replaced key, or let a thief of the disk pose as a key in an HSM.
         TlsIdentity identity = usesKeyFile
                 ? loadTlsIdentity(genesis, validatorIndex, publicKey, genesisIndex >= 0)
-                : TlsIdentity.generate(genesis.computeSigningContext(), validatorIndex, validatorKey);
+                : loadOrGenerateTlsIdentity(genesis.computeSigningContext(), validatorIndex, validatorKey);
         if (needsShares && !hasShares) {
             throw new ConfigException(
                     Files.exists(beaconShareFile) ? checkpointShareFile : beaconShareFile,
                     "no such file or directory. If a change has replaced the genesis shares, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
         }
-        return new ValidatorCredentials(
-                validatorKey,
-                hasShares ? loadShares(wrapper, genesis, validatorIndex) : null,
-                identity,
-                epochKeyDirectory,
-                new GenesisShareFiles(beaconShareFile, checkpointShareFile),
-                store,
-                wrapper);
+        SharePair shares = null;
+        try {
+            shares = hasShares ? loadShares(wrapper, genesis, validatorIndex) : null;
+        } catch (ConfigException exception) {
+            // Their erasure destroys the wrapping keys also of read-only files, and of a standby's copies.
+            if (keyUri == null || !shareFiles.areReplacedIn(chain.get().getNewest())) {
+                throw exception;
+            }
+        }
+        return new ValidatorCredentials(validatorKey, shares, identity, epochKeyDirectory, store, wrapper);
     }
 
     /** The stored key that the newest known epoch lists. The operator may then destroy validator_key_file. */
-    private SigningKey loadReplacementKey(
-            Genesis genesis, int validatorIndex, SecretStore store, List<EpochProof> importedProofs) {
-        SignatureSchemes schemes = new NativeSignatureSchemes();
+    private SigningKey loadReplacementKey(int validatorIndex, SecretStore store, EpochChain chain) {
+        Member member = chain.findMember(validatorIndex, Integer.MAX_VALUE);
+        SigningKey key = member == null
+                ? null
+                : EpochSecrets.findStoredKey(store, new NativeSignatureSchemes(), member.validatorPublicKey());
+        if (key == null) {
+            throw new ConfigException(
+                    validatorKeyFile,
+                    "no such file or directory. If a change has replaced this key, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
+        }
+        return key;
+    }
+
+    private EpochChain readChain(Genesis genesis, SecretStore store, List<EpochProof> importedProofs) {
         try {
-            Member member = new StoredProofs(genesis, store, schemes)
+            return new StoredProofs(genesis, store, new NativeSignatureSchemes())
                     .getChain()
-                    .appendLaterEpochs(importedProofs)
-                    .findMember(validatorIndex, Integer.MAX_VALUE);
-            SigningKey key =
-                    member == null ? null : EpochSecrets.findStoredKey(store, schemes, member.validatorPublicKey());
-            if (key == null) {
-                throw new ConfigException(
-                        validatorKeyFile,
-                        "no such file or directory. If a change has replaced this key, restore epoch_key_directory, or supply the epochs.json of `nauset reconfigure status --export-epochs`");
-            }
-            return key;
+                    .appendLaterEpochs(importedProofs);
         } catch (MalformedException exception) {
             throw new ConfigException(epochKeyDirectory, String.valueOf(exception.getMessage()), exception);
         }
@@ -238,6 +249,22 @@ record CredentialFiles(
                             .formatted(publicKey.toHex(), expectedPublicKey.toHex(), validatorIndex));
         }
         return share;
+    }
+
+    /** A file may belong to a replaced key, and would let a thief of the disk pose as a key in an HSM. */
+    private TlsIdentity loadOrGenerateTlsIdentity(SigningContext context, int validatorIndex, SigningKey validatorKey) {
+        if (keyUri == null && Files.exists(tlsIdentityFile)) {
+            checkPermissions(tlsIdentityFile);
+            TlsIdentity identity = TlsIdentity.read(tlsIdentityFile);
+            if (identity.isEndorsedBy(context, validatorIndex, Bytes.wrap(validatorKey.getPublicKey()))) {
+                return identity;
+            }
+            LoggerFactory.getLogger(CredentialFiles.class)
+                    .info(
+                            "The current validator key has not endorsed tls_identity_file={}, so it is not used",
+                            tlsIdentityFile);
+        }
+        return TlsIdentity.generate(context, validatorIndex, validatorKey);
     }
 
     /** The endorsement ties a key that the genesis file does not list to its cluster and index. */

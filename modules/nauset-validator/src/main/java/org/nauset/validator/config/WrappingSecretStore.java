@@ -4,12 +4,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.resharing.EpochSecrets;
+import org.nauset.protocol.control.Epoch;
+import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -17,36 +22,86 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.key.Hsm;
 import org.nauset.protocol.key.KeyUri;
 import org.nauset.protocol.key.SecretWrapper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A key directory whose secrets an HSM wraps, if the validator has one. Each {@link EpochSecrets#getGroupName group} has its own
  * wrapping key, which is destroyed with its last secret, so backups of old shares become useless. A secret that cannot be
- * unwrapped is an error and never counts as missing, because the caller would erase it.
+ * unwrapped is an error, because the caller would erase a missing one, unless the epoch proofs show that it is obsolete.
  */
 public final class WrappingSecretStore implements SecretStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WrappingSecretStore.class);
     private static final String ERASED_SUFFIX = ".erased";
 
-    private record CachedSecret(Bytes content, Bytes plaintext) {}
+    private record CachedSecret(Bytes content, @Nullable Bytes plaintext) {}
 
     private final Path directory;
     private final DirectorySecretStore files;
     private final SecretWrapper wrapper;
+    private final GenesisShareFiles genesisFiles;
     /** By name. Reading shares then needs no HSM. */
     private final Map<String, CachedSecret> cache = new ConcurrentHashMap<>();
 
-    public WrappingSecretStore(Path directory, SecretWrapper wrapper) {
+    /** By label, for an outage of the HSM, during which the validator must still enter an epoch. */
+    private final Map<String, SigningKey> foundKeys = new ConcurrentHashMap<>();
+
+    WrappingSecretStore(Path directory, SecretWrapper wrapper, GenesisShareFiles genesisFiles) {
+        this.genesisFiles = genesisFiles;
         this.directory = directory;
         this.wrapper = wrapper;
         files = new DirectorySecretStore(directory);
     }
 
-    /** Fails unless each wrapped secret can be read. */
-    void checkSecrets() {
-        listSecretNames().forEach(this::readSecret);
+    /** Fails unless each wrapped secret can be read or is obsolete. Another site with this token may have destroyed its key. */
+    void checkSecrets(Predicate<String> isObsolete) {
+        for (String name : listSecretNames()) {
+            try {
+                readSecret(name);
+            } catch (SecretStoreException exception) {
+                Bytes content = files.readSecret(name);
+                boolean isUnusable = wrapper.uri() != null && exception.getCause() instanceof ConfigException;
+                if (content == null || !isUnusable || !isObsolete.test(name)) {
+                    throw exception;
+                }
+                cache.put(name, new CachedSecret(content, null));
+            }
+        }
+    }
+
+    /** Moves the replacement keys from before the validator had an HSM into it, so that none signs from memory. */
+    void importReplacementKeys(KeyUri uri, SigningKey configuredKey) {
+        for (String name : listSecretNames()) {
+            Bytes seed = EpochSecrets.isValidatorKeyName(name) ? readSecret(name) : null;
+            if (seed == null || seed.getLength() != Ed25519Keys.SEED_SIZE_BYTES) {
+                continue;
+            }
+            Bytes publicKey = Bytes.wrap(Ed25519Keys.derivePublicKey(seed.toByteArray()));
+            if (publicKey.equals(Bytes.wrap(configuredKey.getPublicKey()))) {
+                files.eraseSecret(name);
+                continue;
+            }
+            String label = wrapper.formatLabel("validator-%.16s".formatted(publicKey.toHex()));
+            try {
+                SigningKey key = Hsm.loadImplementation().importVerifiedKey(uri.withLabel(label), seed.toByteArray());
+                EpochSecrets.addKeyReference(this, key, Bytes.wrap(label.getBytes(StandardCharsets.UTF_8)));
+            } catch (KeyUnavailableException exception) {
+                throw new ConfigException(
+                        directory.resolve(name),
+                        "with key_uri, this validator key must move into the HSM, unless it is retired and you delete it: "
+                                + exception.getMessage(),
+                        exception);
+            }
+            LOGGER.info(
+                    "Moved the validator key in file={} to {}",
+                    name,
+                    uri.withLabel(label).formatName());
+        }
     }
 
     /** Wraps the secrets from before the validator had an HSM. */
     void wrapPlaintextSecrets() {
+        genesisFiles.wrapPlaintextFiles(wrapper);
         for (String name : listSecretNames()) {
             Bytes content = files.readSecret(name);
             if (content != null && !SecretWrapper.isWrapped(content)) {
@@ -101,19 +156,45 @@ public final class WrappingSecretStore implements SecretStore {
             files.eraseSecret(name);
         }
         if (listSecretNames().stream().map(EpochSecrets::getGroupName).noneMatch(groupName::equals)) {
-            callHsm(() -> {
-                wrapper.destroyKey(groupName);
-                return groupName;
-            });
+            runInHsm(() -> wrapper.destroyKey(groupName));
         }
         files.eraseSecret(markerName);
+    }
+
+    @Override
+    public void eraseGenesisShares(Epoch epoch) {
+        if (genesisFiles.areReplacedIn(epoch)) {
+            runInHsm(() -> genesisFiles.eraseFiles(wrapper));
+        }
+    }
+
+    @Override
+    public void destroyUnusedKeys(Predicate<String> isObsoleteGroup) {
+        List<String> groupNames = callHsm(wrapper::listKeyNames);
+        Set<String> usedGroupNames =
+                listSecretNames().stream().map(EpochSecrets::getGroupName).collect(Collectors.toSet());
+        runInHsm(() -> groupNames.stream()
+                .filter(name -> isObsoleteGroup.test(name) && !usedGroupNames.contains(name))
+                .forEach(wrapper::destroyKey));
     }
 
     @Override
     public @Nullable SigningKey findReferencedKey(Bytes reference) {
         KeyUri uri = wrapper.uri();
         String label = new String(reference.toByteArray(), StandardCharsets.UTF_8);
-        return uri == null ? null : callHsm(() -> Hsm.loadImplementation().findSigningKey(uri.withLabel(label)));
+        if (uri == null) {
+            return null;
+        }
+        try {
+            SigningKey key = callHsm(() -> Hsm.loadImplementation().findSigningKey(uri.withLabel(label)));
+            return foundKeys.compute(label, (_, _) -> key);
+        } catch (SecretStoreException exception) {
+            SigningKey key = foundKeys.get(label);
+            if (key == null) {
+                throw exception;
+            }
+            return key;
+        }
     }
 
     @Override
@@ -126,6 +207,13 @@ public final class WrappingSecretStore implements SecretStore {
         return files.listNames().stream()
                 .filter(name -> EpochSecrets.isSecretName(name) && !name.contains("."))
                 .toList();
+    }
+
+    private static void runInHsm(Runnable call) {
+        callHsm(() -> {
+            call.run();
+            return call;
+        });
     }
 
     private static <T extends @Nullable Object> T callHsm(Supplier<T> call) {

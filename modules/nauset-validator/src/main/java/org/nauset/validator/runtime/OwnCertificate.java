@@ -1,7 +1,6 @@
 package org.nauset.validator.runtime;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import io.grpc.util.AdvancedTlsX509KeyManager;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +13,6 @@ import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
-import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.KeyUnavailableException;
@@ -22,15 +20,15 @@ import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.epoch.EpochChain;
-import org.nauset.protocol.genesis.Member;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.tls.TlsIdentity;
 import org.nauset.validator.config.ValidatorConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The certificate that peers and clients see. It is the configured one until the validator has a replacement key. Its TLS
- * key is then generated in memory, because the configured one may be compromised together with the old validator key. Thread-safe.
+ * The certificate that peers and clients see. It is the configured one if all of the validator's keys have endorsed that. Otherwise
+ * its TLS key is generated in memory, because the configured one may be compromised together with the old validator key. Thread-safe.
  */
 final class OwnCertificate {
     private static final Logger LOGGER = LoggerFactory.getLogger(OwnCertificate.class);
@@ -39,15 +37,13 @@ final class OwnCertificate {
 
     private final ValidatorConfig config;
     private final SigningContext signingContext;
-    private final EpochSecrets secrets;
     private final AdvancedTlsX509KeyManager keyManager;
     private Set<Bytes> endorsingKeys;
     private volatile @Nullable ChangeState newestChange;
 
-    OwnCertificate(ValidatorConfig config, SigningContext signingContext, EpochSecrets secrets) {
+    OwnCertificate(ValidatorConfig config, SigningContext signingContext) {
         this.config = config;
         this.signingContext = signingContext;
-        this.secrets = secrets;
         keyManager = config.credentials().tlsIdentity().createKeyManager();
         endorsingKeys = Set.of(Bytes.wrap(config.credentials().validatorKey().getPublicKey()));
     }
@@ -83,27 +79,26 @@ final class OwnCertificate {
 
     /** Returns whether the certificate has changed. Blocks on the disk. */
     synchronized boolean updateCertificate(EpochChain chain, ChangeState change) {
-        // The configured key comes first, for clients of release 0.1.0.
-        // The others are newest first, because their number is limited.
-        Stream<Bytes> listedKeys = Stream.concat(
-                        Stream.ofNullable(change.start())
-                                .map(start -> start.proposal().committee()),
-                        chain.getEpochs().reversed().stream().map(Epoch::committee))
-                .flatMap(committee -> Stream.ofNullable(committee.findMember(config.validatorIndex())))
-                .map(Member::validatorPublicKey);
-        List<SigningKey> keys = Streams.concat(
-                        Stream.of(Bytes.wrap(config.credentials().validatorKey().getPublicKey())),
-                        listedKeys,
-                        secrets.listReplacementKeys().stream())
-                .distinct()
-                .flatMap(publicKey -> Stream.ofNullable(secrets.findValidatorKey(publicKey)))
-                .limit(TlsIdentity.MAX_VALIDATOR_KEY_COUNT)
-                .toList();
+        Stream<Committee> committees = Stream.concat(
+                Stream.ofNullable(change.start()).map(start -> start.proposal().committee()),
+                chain.getEpochs().reversed().stream().map(Epoch::committee));
+        List<SigningKey> keys = config.credentials().listEndorsingKeys(config.validatorIndex(), committees);
         Set<Bytes> publicKeys = Set.copyOf(Lists.transform(keys, key -> Bytes.wrap(key.getPublicKey())));
         if (publicKeys.equals(endorsingKeys)) {
             return false;
         }
-        TlsIdentity.generate(signingContext, config.validatorIndex(), keys).updateKeyManager(keyManager);
+        TlsIdentity identity = config.credentials().tlsIdentity();
+        if (!publicKeys.stream()
+                .allMatch(key -> config.credentials()
+                        .tlsIdentity()
+                        .isEndorsedBy(signingContext, config.validatorIndex(), key))) {
+            identity = TlsIdentity.generate(signingContext, config.validatorIndex(), keys);
+            if (config.credentials().wrapper().uri() == null) {
+                LOGGER.info(
+                        "A replacement key has not endorsed tls_identity_file, so the TLS key is generated in memory; `nauset validator generate-tls` writes a file that all keys endorse");
+            }
+        }
+        identity.updateKeyManager(keyManager);
         endorsingKeys = publicKeys;
         return true;
     }

@@ -77,7 +77,7 @@ final class ValidatorAssembly {
         ValidatorCredentials credentials = config.credentials();
         secretStore = credentials.secretStore();
         secrets = new EpochSecrets(secretStore, schemes, credentials.validatorKey(), credentials.genesisShares());
-        certificate = new OwnCertificate(config, signingContext, secrets);
+        certificate = new OwnCertificate(config, signingContext);
     }
 
     /** Returns once the log is replayed and all ports are open. */

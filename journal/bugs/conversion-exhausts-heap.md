@@ -8,4 +8,5 @@
 
 **Fix.** `OldOutcomeIndex` is a hash table in a mapped temporary file. Arrays of the exact size would only have moved the limit, and an index in the database would lengthen the conversion's transaction.
 
-**Test.** `OldOutcomeIndexTest`, in a JVM with 16 MiB. **Cost.** 32 bytes per old outcome in the temporary directory. Each takeover still scans the old outcomes, for one key retention.
+**Test.** `OldOutcomeIndexTest`, in a JVM with 16 MiB. **Cost.** 32 bytes per old outcome in the temporary directory. The file is truncated when the journal is released, because a mapping lasts until a garbage collection.
+Each takeover still scans the old outcomes, for one key retention.

@@ -25,6 +25,7 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
     private final JournalLoader loader;
     private final ConnectionWatchdog watchdog = new ConnectionWatchdog();
     private @Nullable OpenDatabase current;
+    private @Nullable OldOutcomes heldOldOutcomes;
     /** If true, missing tables may be those of a restore that is about to begin. */
     private boolean hasSeenTables;
 
@@ -60,6 +61,10 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
                 // The connection has ended either way, and its failure has been reported.
             }
             current = null;
+        }
+        if (heldOldOutcomes != null) {
+            heldOldOutcomes.releaseIndex();
+            heldOldOutcomes = null;
         }
     }
 
@@ -114,6 +119,7 @@ public final class SqlJournalPort implements JournalPort, AutoCloseable {
         open.statements().commitTransaction();
         OldOutcomes oldOutcomes =
                 new OldOutcomes(open.store(), open.statements(), context.gatewayId(), context.history());
+        heldOldOutcomes = oldOutcomes;
         HeldJournal journal;
         if (hasTables) {
             journal = isOld ? convertJournal(open, oldOutcomes) : loadJournal(open, oldOutcomes);

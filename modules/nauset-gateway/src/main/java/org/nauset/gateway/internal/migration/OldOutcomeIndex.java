@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.store.Totals;
 
 /**
@@ -21,7 +22,7 @@ import org.nauset.gateway.internal.store.Totals;
 final class OldOutcomeIndex {
     record Entry(long sequence, int checksum) {}
 
-    static final OldOutcomeIndex EMPTY = new OldOutcomeIndex(List.of(), Totals.EMPTY);
+    static final OldOutcomeIndex EMPTY = new OldOutcomeIndex(null, List.of(), Totals.EMPTY);
 
     private static final int SEQUENCE_OFFSET = 0;
     private static final int KEY_HASH_OFFSET = 8;
@@ -40,6 +41,7 @@ final class OldOutcomeIndex {
         private final FileChannel channel;
         private final DataOutputStream output;
         private Totals totals = Totals.EMPTY;
+        private boolean isBuilt;
 
         Builder() throws IOException {
             channel = FileChannel.open(
@@ -64,7 +66,7 @@ final class OldOutcomeIndex {
             totals = totals.addRow(checksum);
         }
 
-        /** The mappings outlive the file's name and its channel. */
+        /** The index takes over the file. */
         OldOutcomeIndex buildIndex() throws IOException {
             output.flush();
             List<ByteBuffer> chunks = new ArrayList<>();
@@ -72,19 +74,24 @@ final class OldOutcomeIndex {
                 long rowCount = Math.min(CHUNK_ROW_COUNT, totals.rowCount() - firstRow);
                 chunks.add(channel.map(FileChannel.MapMode.READ_WRITE, firstRow * ROW_BYTES, rowCount * ROW_BYTES));
             }
-            return new OldOutcomeIndex(chunks, totals);
+            isBuilt = true;
+            return new OldOutcomeIndex(channel, chunks, totals);
         }
 
         @Override
         public void close() throws IOException {
-            channel.close();
+            if (!isBuilt) {
+                channel.close();
+            }
         }
     }
 
+    private final @Nullable FileChannel channel;
     private final List<ByteBuffer> chunks;
     private final Totals totals;
 
-    private OldOutcomeIndex(List<ByteBuffer> chunks, Totals totals) {
+    private OldOutcomeIndex(@Nullable FileChannel channel, List<ByteBuffer> chunks, Totals totals) {
+        this.channel = channel;
         this.chunks = chunks;
         this.totals = totals;
         for (long row = totals.rowCount() - 1; row >= 0; row--) {
@@ -110,6 +117,17 @@ final class OldOutcomeIndex {
             }
         }
         return entries;
+    }
+
+    /** Frees the file's space, which the mappings would keep until a garbage collection. No call may follow. */
+    void releaseFile() {
+        if (channel != null) {
+            try (channel) {
+                channel.truncate(0);
+            } catch (IOException exception) {
+                // The space is then freed with the mappings.
+            }
+        }
     }
 
     private long findBucket(int keyHash) {

@@ -74,7 +74,10 @@ public final class OldOutcomes {
         }
     }
 
-    void releaseIndex() {
+    public void releaseIndex() {
+        if (index != null) {
+            index.releaseFile();
+        }
         index = OldOutcomeIndex.EMPTY;
     }
 

@@ -133,6 +133,27 @@ class ImageDeployment(Deployment):
             check_condition(errors is None, f"the API server accepts the manifests with maintenance={is_maintenance}: {errors}")
         run_command("helm", "install", name, self.chart_directory, "--values", "-", input_text=values_text)
 
+    def check_upgrade(self, name: str) -> None:
+        """The new settings reach only a new pod, and no eviction creates one."""
+        old_name, old_settings = read_validator_config(name)
+        settings = 'key_uri = "pkcs11:object=validator"\nbeacon_share_file = "/other"'
+        values = {
+            "extraConfig": settings,
+            "extraVolumes": [{"name": "hsm", "emptyDir": {}}],
+            "extraVolumeMounts": [{"name": "hsm", "mountPath": "/opt/hsm"}],
+        }
+        arguments = ["upgrade", name, self.chart_directory, "--reuse-values", "--values", "-"]
+        run_command("helm", *arguments, input_text=json.dumps(values))
+        check_condition(read_config_map(old_name) == old_settings, "an upgrade keeps the running pod's validator.toml")
+        expected_settings = old_settings | parse_settings(settings)
+        del expected_settings["validator_key_file"], expected_settings["tls_identity_file"]
+        check_condition(read_validator_config(name)[1] == expected_settings, "extraConfig replaces the chart's settings")
+        run_command("helm", "rollback", name)
+
+        budget = read_resource("poddisruptionbudget", name)["spec"]
+        pod_selector = read_resource("statefulset", name)["spec"]["selector"]
+        check_condition(budget == {"maxUnavailable": 0, "selector": pod_selector}, "the budget forbids the pod's eviction")
+
     def start_pod(self, index: int) -> Server:
         """Does what a kubelet would with the StatefulSet that the API server has stored."""
         specification = read_resource("statefulset", f"member-{index}")["spec"]
@@ -197,6 +218,23 @@ def read_resource(kind: str, name: str) -> dict:
     return json.loads(run_command("kubectl", "get", kind, name, "--output=json"))
 
 
+def parse_settings(text: str) -> dict:
+    pairs = [line.split(" = ", 1) for line in text.splitlines() if line]
+    check_condition(len(dict(pairs)) == len(pairs), "no setting is repeated")
+    return dict(pairs)
+
+
+def read_config_map(name: str) -> dict:
+    return parse_settings(read_resource("configmap", name)["data"]["validator.toml"])
+
+
+def read_validator_config(release_name: str) -> tuple[str, dict]:
+    """Returns the name and the settings of the ConfigMap that a new pod would mount."""
+    volume = read_resource("statefulset", release_name)["spec"]["template"]["spec"]["volumes"][0]
+    name = volume["projected"]["sources"][0]["configMap"]["name"]
+    return name, read_config_map(name)
+
+
 def write_volume(volume: dict, directory: Path) -> None:
     directory.mkdir()
     for source in volume.get("projected", {}).get("sources", []):
@@ -239,6 +277,7 @@ def main() -> None:
         deployment.install_member(0, volumes={"archive": {"size": "1Ti"}}, extraConfig=settings, env={"NAUSET_LOG_LEVEL": "INFO"})
         for index in range(1, VALIDATOR_COUNT):
             deployment.install_member(index)
+        deployment.check_upgrade("member-1")
 
         validators = [deployment.start_pod(index) for index in range(VALIDATOR_COUNT)]
         gateway = deployment.start_gateway_unit()

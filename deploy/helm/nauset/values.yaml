@@ -14,10 +14,14 @@ keysSecret: ""
 # Runs the pod without the validator, for commands that need its volumes.
 maintenance: false
 
-# Further lines of validator.toml, such as retention_bytes or archive_url. The Secret's files are in /etc/nauset/keys.
+# Further lines of validator.toml, such as retention_bytes, archive_url or key_uri. They replace the chart's own settings.
+# The Secret's files are in /etc/nauset/keys.
 extraConfig: ""
 # Environment variables, such as NAUSET_JAVA_OPTS.
 env: {}
+# Further volumes of the pod, such as an HSM's library and its configuration.
+extraVolumes: []
+extraVolumeMounts: []
 
 listenHost: 0.0.0.0
 ports:
@@ -58,4 +62,13 @@ resources:
 podAnnotations: {}
 nodeSelector: {}
 tolerations: []
-affinity: {}
+# Validators that share a node fail together.
+affinity:
+  podAntiAffinity:
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm:
+          topologyKey: kubernetes.io/hostname
+          namespaceSelector: {}
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: nauset}

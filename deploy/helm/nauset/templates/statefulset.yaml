@@ -78,11 +78,14 @@ spec:
             - {name: {{ $name }}, mountPath: /var/lib/nauset/{{ $name }}}
             {{- end }}
             {{- end }}
+            {{- with .Values.extraVolumeMounts }}
+            {{- toYaml . | nindent 12 }}
+            {{- end }}
       volumes:
         - name: config
           projected:
             sources:
-              - configMap: {name: {{ .Release.Name }}-config}
+              - configMap: {name: {{ include "nauset.configMapName" . }}}
               - configMap: {name: {{ .Values.genesisConfigMap | quote }}}
         - name: keys
           secret:
@@ -91,6 +94,9 @@ spec:
             defaultMode: 288
         - name: tmp
           emptyDir: {}
+        {{- with .Values.extraVolumes }}
+        {{- toYaml . | nindent 8 }}
+        {{- end }}
   volumeClaimTemplates:
     {{- range $name, $volume := .Values.volumes }}
     {{- if or (ne $name "archive") $volume.size }}

@@ -24,7 +24,7 @@ A probe lists the root, and reads one byte of the oldest object. Reads do not wa
 | Open it, and let the next listing close it | Intact reads in between fail, and then wait behind the bad heights for their retry |
 | **Ask the store for something else** | A reader lists the root. The archiver also tries the oldest object, the newest, and the newest index |
 
-If any of them answers, the object counts as damaged, and its neighbours are checked next, so a lost volume is found at the speed of requests. Uploads continue while only reads fail, because a bucket
+**The next sentence is replaced by [throttled-store-taken-for-damage](bugs/throttled-store-taken-for-damage.md).** If any of them answers, the object counts as damaged, and its neighbours are checked next, so a lost volume is found at the speed of requests. Uploads continue while only reads fail, because a bucket
 whose objects have all moved to a cold class would otherwise never get a readable one.
 
 The first design marked a damaged object's heights as read errors, as release 0.4.0 did. But the reader's cache can satisfy the retry of a deleted object, which would end its repair. So lost heights are a set of

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -36,6 +37,11 @@ final class MemoryObjectStore implements ObjectStore {
     /** Every read of these fails, until the object is replaced. */
     final Set<String> unreadableKeys = new HashSet<>();
 
+    /** The share of the reads that fails at random. */
+    double readErrorRate;
+
+    private final Random random = new Random(1);
+
     boolean isWriteOnce;
 
     /** An upload to a key with this suffix fails. */
@@ -55,6 +61,9 @@ final class MemoryObjectStore implements ObjectStore {
     public Bytes readRange(String key, long offset, int length) throws IOException {
         readCount++;
         checkPresence();
+        if (random.nextDouble() < readErrorRate) {
+            throw new IOException("status=503");
+        }
         byte[] object = objects.get(key);
         if (object == null || fault == Fault.EMPTY) {
             throw new ObjectDamageException(key, "is missing");

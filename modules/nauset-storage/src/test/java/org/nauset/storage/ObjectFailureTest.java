@@ -122,6 +122,88 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         assertThat(objectStore.unreadableKeys).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.3, 0.6})
+    void throttledStoreCausesNeitherAFetchNorAnUpload(double errorRate) {
+        releaseHistory();
+        int putCount = objectStore.putCount;
+        objectStore.readErrorRate = errorRate;
+
+        for (int stepCount = 0; stepCount < 150; stepCount++) {
+            fixture.advanceTime(1000);
+            assertThat(getGaps().missingHeights()).isEqualTo(LongRanges.EMPTY);
+        }
+
+        assertThat(objectStore.putCount).isEqualTo(putCount);
+        assertThat(getArchiveStatus().integrity().scrubPassCount()).isPositive();
+    }
+
+    @Test
+    void throttledStoreLosesNoObjectOfAnotherHistory() {
+        openStore(initializeObjects(StoreSettings.UNLIMITED_RETENTION));
+        fixture.runRounds(1, 209);
+        fixture.advanceTime(1000);
+        byte[] otherContent = objectStore.objects.get(objectStore.findKey(20, ".blocks"));
+        LongRanges.of(0, 19)
+                .forEach(number -> objectStore.objects.put(objectStore.findKey(number, ".blocks"), otherContent));
+        int putCount = objectStore.putCount;
+        objectStore.readErrorRate = 0.3;
+
+        fixture.restartStore();
+        fixture.advanceTime(2 * SCRUB_MILLIS);
+
+        assertThat(objectStore.putCount).isEqualTo(putCount);
+        assertThat(getObjectStatus().lagFileCount()).isEqualTo(20);
+    }
+
+    @Test
+    void claimsNoBlockOfAnUnreadableStoreAfterARestart() {
+        releaseHistory();
+        objectStore.fault = Fault.FAILS_READS;
+        fixture.restartStore();
+
+        for (int stepCount = 0; stepCount < 150; stepCount++) {
+            fixture.advanceTime(100);
+            assertThat(fixture.getArchive().getStoredHeights().contains(1)).isFalse();
+        }
+    }
+
+    @Test
+    void rebuildingWaitsWhileFilesCannotLeave() {
+        releaseHistory();
+        objectStore.refusedSuffix = ".zst";
+        fixture.runRounds(306, 805);
+        objectStore.objects.remove(objectStore.findKey(2, ".blocks"));
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(getGaps().missingHeights()).isEqualTo(LongRanges.of(20, 29));
+        assertThat(getGaps().archiveHeights()).isEqualTo(LongRanges.EMPTY);
+
+        objectStore.refusedSuffix = null;
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(20, 29));
+    }
+
+    @Test
+    void settingGivesUpOnlyTheLostObjectsBelowIt() {
+        releaseHistory();
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        List.of(0, 1, 4).forEach(number -> objectStore.objects.remove(objectStore.findKey(number, ".blocks")));
+
+        openStore(initializeObjects(1).withArchiveFirstHeight(50));
+        fixture.advanceTime(PROBE_MILLIS);
+
+        assertThat(fixture.getArchive().getFirstRetainedPosition())
+                .isEqualTo(fixture.ledger.getBlock(20).getHeader().firstPosition());
+        assertThat(fixture.getArchive().getAbandonedHeights())
+                .isEqualTo(LongRanges.of(1, 19).unite(LongRanges.of(40, 49)));
+        assertThat(getObjectStatus().problem()).isNull();
+        fixture.assertStored(20, 39);
+
+        objectStore.objects.putAll(originals);
+        fixture.advanceTime(2 * PROBE_MILLIS);
+        fixture.assertStored(1, 305);
+    }
+
     @Test
     void unreadableObjectOfALocalFileIsReplaced() {
         openStore(initializeObjects(1));

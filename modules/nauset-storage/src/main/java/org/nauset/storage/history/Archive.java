@@ -40,6 +40,8 @@ public final class Archive {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Archive.class);
 
+    private static final int MAX_ABANDONED_FILES_PER_STEP = 64;
+
     private final HistoryContext context;
     private final MountedDisk disk;
     private final StoreFiles files;
@@ -117,7 +119,11 @@ public final class Archive {
         Mount current = mount;
         return current == null || loop.findProblem() != null
                 ? LongRanges.EMPTY
-                : current.filler().selectRequests(missingHeights);
+                : current.filler()
+                        .selectRequests(
+                                archiver != null && archiver.hasBacklog()
+                                        ? missingHeights.subtract(inventory.getLostHeights())
+                                        : missingHeights);
     }
 
     void offerFetchedBlock(BlockContent block) {
@@ -277,6 +283,7 @@ public final class Archive {
         boolean hasChecks =
                 current.releaseCheck().runStep(current.supply().getDataHeights().intersect(requiredHeights));
         tiers.updateIntegrity(integrity, requiredHeights);
+        hasChecks |= abandonLostFiles(current.files());
         current.supply().expireReadErrors();
         current.supply().reportConversion(requiredHeights.subtract(tiers.getHeights()));
         freeBytes = files.getDisk().getFreeBytes();
@@ -285,6 +292,20 @@ public final class Archive {
                     "the disk is full: less than reserveBytes=" + context.settings.getReserveBytes() + " is free");
         }
         return current.filler().runStep() || hasChecks;
+    }
+
+    /** Gives up lost objects below archive_first_height. Their release records stay, so one that returns is indexed again. */
+    private boolean abandonLostFiles(BlockFiles blockFiles) throws IOException {
+        LongRanges numbers = blockFiles
+                .getFileNumbers(inventory.getLostHeights())
+                .subtract(blockFiles.getFileNumbers(requiredHeights))
+                .intersect(blockFiles.getIndex().getCoverage().fileNumbers());
+        if (!numbers.isEmpty()) {
+            blockFiles
+                    .getIndex()
+                    .removeIndexes(LongRanges.ofValues(numbers.streamValues().limit(MAX_ABANDONED_FILES_PER_STEP)));
+        }
+        return !numbers.isEmpty();
     }
 
     private Mount checkMount() throws IOException {

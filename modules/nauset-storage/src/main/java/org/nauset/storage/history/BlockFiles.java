@@ -68,7 +68,12 @@ final class BlockFiles implements Closeable {
 
     /** The readable blocks, without those whose object must be rebuilt. Thread-safe. */
     LongRanges getIntactHeights() {
-        return inventory == null ? tier.getHeights() : tier.getHeights().subtract(inventory.getLostHeights());
+        return tier.getHeights().subtract(getLostHeights());
+    }
+
+    /** The heights whose object is missing or damaged. Thread-safe. */
+    LongRanges getLostHeights() {
+        return inventory == null ? LongRanges.EMPTY : inventory.getLostHeights();
     }
 
     /** The blocks that the index lists in this file. Thread-safe. */

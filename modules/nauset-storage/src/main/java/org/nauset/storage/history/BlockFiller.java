@@ -240,6 +240,7 @@ final class BlockFiller {
         LongRanges gaps = searchedHeights
                 .intersect(requiredHeights.get().unite(optionalHeights))
                 .subtract(target.getTier().getHeights())
+                .subtract(target.getLostHeights())
                 .subtract(supply.getHeights());
         LongRanges numbers = gaps.isEmpty()
                 ? LongRanges.EMPTY

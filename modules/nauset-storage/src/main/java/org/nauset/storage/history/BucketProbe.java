@@ -11,7 +11,6 @@ import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.object.CircuitBreaker;
 import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.object.ObjectNames;
-import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectStore;
 import org.nauset.storage.object.PartialObject;
 
@@ -37,6 +36,7 @@ final class BucketProbe {
     private long relistedSubdirectory = LongRanges.NONE;
     private long probeMillis = Long.MIN_VALUE;
     private boolean hasReadOutage;
+    private volatile boolean hasVerifiedReads;
     private volatile @Nullable String listingFailure;
 
     BucketProbe(
@@ -90,15 +90,18 @@ final class BucketProbe {
         if (!dueSubdirectories.isEmpty()) {
             listSubdirectory(dueSubdirectories.getLast());
         }
+        if (!hasVerifiedReads && !hasReadOutage && !getIntactNumbers().isEmpty()) {
+            probeStore();
+        }
         return !dueSubdirectories.isEmpty();
     }
 
     /**
-     * Opens or closes the breaker. Returns true if the store serves reads, so that a failed read was caused by its object.
+     * Opens or closes the breaker.
      *
      * @throws IOException if the store does not list its root
      */
-    boolean probeStore() throws IOException {
+    void probeStore() throws IOException {
         hasReadOutage = false;
         LongRanges previousSubdirectories = subdirectories;
         try {
@@ -114,28 +117,50 @@ final class BucketProbe {
         IOException outage = probeReads();
         hasReadOutage = outage != null;
         breaker.setOutage(outage);
-        return !hasReadOutage;
+    }
+
+    /** Objects that are probably readable. Thread-safe. */
+    List<String> listReferenceKeys() {
+        LongRanges numbers = getIntactNumbers();
+        return numbers.isEmpty()
+                ? List.of()
+                : List.of(
+                        formatKey(FileKind.BLOCKS, numbers.getLast()),
+                        formatKey(FileKind.INDEX, numbers.getLast()),
+                        formatKey(FileKind.BLOCKS, numbers.getFirst()));
+    }
+
+    /** True if the latest probe had an object to read, and the store answered. Thread-safe. */
+    boolean hasVerifiedReads() {
+        return hasVerifiedReads && breaker.getOutage() == null;
     }
 
     /** A store may list its objects although it has lost their content. Returns null if it answers for any of three. */
-    private @Nullable IOException probeReads() throws IOException {
-        LongRanges numbers = inventory.getObjectNumbers().subtract(inventory.getDamagedNumbers());
-        if (numbers.isEmpty() || readFirstByte(FileKind.BLOCKS, numbers.getFirst()) == null) {
-            return null;
-        }
-        return readFirstByte(FileKind.BLOCKS, numbers.getLast()) == null
-                ? null
-                : readFirstByte(FileKind.INDEX, numbers.getLast());
+    private @Nullable IOException probeReads() {
+        LongRanges numbers = getIntactNumbers();
+        IOException failure = numbers.isEmpty() ? null : readFirstByte(FileKind.BLOCKS, numbers.getFirst());
+        failure = failure == null ? null : readFirstByte(FileKind.BLOCKS, numbers.getLast());
+        failure = failure == null ? null : readFirstByte(FileKind.INDEX, numbers.getLast());
+        hasVerifiedReads = !numbers.isEmpty() && failure == null;
+        return failure;
     }
 
-    private @Nullable ObjectReadException readFirstByte(FileKind kind, long number) throws IOException {
+    private @Nullable IOException readFirstByte(FileKind kind, long number) {
         try {
-            store.readRange(names.formatKey(localFiles.formatPath(kind, number)), 0, 1);
+            store.readRange(formatKey(kind, number), 0, 1);
             return null;
-        } catch (ObjectDamageException | ObjectReadException exception) {
+        } catch (IOException exception) {
             failedNumbers = failedNumbers.unite(LongRanges.of(number));
-            return exception instanceof ObjectReadException failure ? failure : null;
+            return exception instanceof ObjectDamageException ? null : exception;
         }
+    }
+
+    private LongRanges getIntactNumbers() {
+        return inventory.getObjectNumbers().subtract(inventory.getDamagedNumbers());
+    }
+
+    private String formatKey(FileKind kind, long number) {
+        return names.formatKey(localFiles.formatPath(kind, number));
     }
 
     private void listSubdirectory(long subdirectory) throws IOException {

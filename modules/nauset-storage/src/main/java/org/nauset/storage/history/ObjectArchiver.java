@@ -13,11 +13,11 @@ import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.object.CircuitBreaker;
+import org.nauset.storage.object.ConfirmingStore;
 import org.nauset.storage.object.MeteredStore;
 import org.nauset.storage.object.ObjectConflictException;
 import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.object.ObjectNames;
-import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.object.ObjectStore;
 import org.slf4j.Logger;
@@ -48,6 +48,9 @@ final class ObjectArchiver {
 
     /** A file whose transfer has failed waits this long, so that the others advance. */
     private static final long DEFERRAL_MILLIS = 10_000;
+
+    /** About 2 GB under the standard load. */
+    private static final int MAX_BACKLOG_FILE_COUNT = 32;
 
     private final HistoryContext context;
     private final MeteredStore store;
@@ -89,8 +92,9 @@ final class ObjectArchiver {
         this.sourceSupplier = sourceSupplier;
         store = new MeteredStore(storage.store());
         breaker = new CircuitBreaker(store, new ObjectNames(context.settings.genesis()));
-        transfers = new ObjectTransfers(context.settings, storage, store, localFiles);
         probe = new BucketProbe(context, store, breaker, localFiles, inventory);
+        transfers = new ObjectTransfers(
+                context.settings, storage, new ConfirmingStore(store, probe::listReferenceKeys), localFiles);
         scrubber = new ObjectScrubber(context, inventory, transfers, probe, breaker, integrity);
         loop = new MaintenanceLoop(context, store, storage.transferExecutor(), this::runGuardedStep);
         requiredHeights = LongRanges.from(context.settings.archiveFirstHeight());
@@ -115,7 +119,13 @@ final class ObjectArchiver {
 
     /** True if a probe has recently read from the store. A stalled step prevents the probes. */
     boolean isStoreVerified() {
-        return !isStoreAbsent() && !loop.isStalled();
+        return probe.hasVerifiedReads() && !loop.isStalled();
+    }
+
+    /** True while so many files wait for their release that the rebuilding of a lost bucket could fill the archive's volume. */
+    boolean hasBacklog() {
+        Source source = sourceSupplier.get();
+        return source != null && findReleasableNumbers(source).countValues() >= MAX_BACKLOG_FILE_COUNT;
     }
 
     /** The required heights that neither the archive, a peer nor a listing has. A store may hide objects, so they may still exist. */
@@ -148,7 +158,9 @@ final class ObjectArchiver {
                 .getDamagedNumbers()
                 .intersect(source.files()
                         .getFileNumbers(source.getArchiveHeights())
-                        .unite(inventory.getReleasedNumbers()));
+                        .unite(inventory
+                                .getReleasedNumbers()
+                                .intersect(source.files().getFileNumbers(requiredHeights))));
         if (!damagedNumbers.isEmpty()) {
             return "the objects of fileCount=" + damagedNumbers.countValues() + " from fileNumber="
                     + damagedNumbers.getFirst() + " to " + damagedNumbers.getLast() + " are missing or damaged";
@@ -205,6 +217,14 @@ final class ObjectArchiver {
                 .subtract(inventory.findUploadedNumbers(heights).subtract(inventory.getDamagedNumbers()));
     }
 
+    /** The complete local files whose blocks have left the data directory. */
+    private LongRanges findReleasableNumbers(Source source) {
+        return inventory
+                .findCompleteNumbers(source.getArchiveHeights())
+                .subtract(inventory.getReleasedNumbers())
+                .subtract(source.files().getFileNumbers(source.dataHeights()));
+    }
+
     /** Runs at most one transfer of each kind. Returns true if there was one. */
     private boolean runTransfers(Source source) throws IOException {
         if (context.nowMillis >= deferralEndMillis) {
@@ -224,12 +244,9 @@ final class ObjectArchiver {
                         requiredHeights.subtract(heights).subtract(context.unobtainableHeights))
                 .unite(restorations.subtract(failedNumbers));
         LongRanges uploads = findLaggingNumbers(source).subtract(awaitedNumbers).subtract(probe.getUnlistedNumbers());
-        LongRanges releases = inventory
-                .findCompleteNumbers(heights)
+        LongRanges releases = findReleasableNumbers(source)
                 .intersect(inventory.getObjectNumbers())
-                .subtract(inventory.getDamagedNumbers())
-                .subtract(inventory.getReleasedNumbers())
-                .subtract(files.getFileNumbers(source.dataHeights()));
+                .subtract(inventory.getDamagedNumbers());
         failedNumbers = failedNumbers.intersect(uploads.unite(releases).unite(restorations));
         // A new object may end an outage of reads that only the old ones have.
         boolean hasActed = runTransfer(uploads, files, this::uploadFile);
@@ -264,14 +281,8 @@ final class ObjectArchiver {
 
     private void uploadFile(long number, BlockFiles files) throws IOException {
         LongRanges heights = files.getIndexedHeights(number);
-        ObjectTransfers.Replacement replacement = ObjectTransfers.Replacement.IF_DAMAGED;
-        if (conflictingNumbers.contains(number)) {
-            replacement = ObjectTransfers.Replacement.NEVER;
-        } else if (inventory.getDamagedNumbers().contains(number) && !isStoreAbsent()) {
-            replacement = ObjectTransfers.Replacement.IF_DAMAGED_OR_UNREADABLE;
-        }
         try {
-            transfers.uploadFile(heights, replacement);
+            transfers.uploadFile(heights, conflictingNumbers.contains(number));
         } catch (DamageException damage) {
             // Starts the repair of the local file.
             files.getIndex().indexFile(number, BlockRecords::readVerifiedContent);
@@ -291,9 +302,9 @@ final class ObjectArchiver {
     private void releaseFile(long number) throws IOException {
         try {
             transfers.releaseFile(number);
-        } catch (ObjectDamageException | ObjectReadException | ObjectConflictException exception) {
+        } catch (ObjectDamageException | ObjectConflictException exception) {
             // The upload verifies the local file again, and replaces the object.
-            scrubber.recordFailedRead(number, exception);
+            scrubber.recordDamage(number, exception);
             throw exception;
         } finally {
             inventory.refreshFile(number);

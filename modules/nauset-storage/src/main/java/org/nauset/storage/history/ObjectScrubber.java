@@ -93,7 +93,9 @@ final class ObjectScrubber {
             checkObject(number, files);
             return true;
         }
-        LongRanges lostNumbers = files.getFileNumbers(inventory.getLostHeights().intersect(heights));
+        LongRanges lostNumbers = files.getFileNumbers(inventory
+                .getLostHeights()
+                .intersect(heights.unite(LongRanges.from(context.settings.archiveFirstHeight()))));
         if (lostNumbers.isEmpty() || context.nowMillis < retryMillis) {
             return false;
         }
@@ -112,7 +114,7 @@ final class ObjectScrubber {
         }
         LongRanges numbers = inventory
                 .findUploadedNumbers(files.getIndex().getCoverage().heights())
-                .unite(inventory.getReleasedNumbers().intersect(probe.getUnlistedNumbers()))
+                .unite(inventory.getReleasedNumbers())
                 .subtract(inventory.getDamagedNumbers());
         long number =
                 scrubbedHeight == 0 ? numbers.getLast() : numbers.findPrevious(files.getFileNumber(scrubbedHeight) - 1);
@@ -127,11 +129,9 @@ final class ObjectScrubber {
         return true;
     }
 
-    /** Counts the object as damaged, unless the whole store fails. Its neighbours are checked next, because losses are rarely single. */
-    void recordFailedRead(long number, IOException failure) throws IOException {
-        suspectedNumbers = suspectedNumbers.unite(LongRanges.of(number));
-        if ((failure instanceof ObjectReadException && !probe.probeStore())
-                || inventory.getDamagedNumbers().contains(number)) {
+    /** The neighbours of a newly damaged object are checked next, because losses are rarely single. */
+    void recordDamage(long number, IOException failure) {
+        if (inventory.getDamagedNumbers().contains(number)) {
             return;
         }
         if (inventory.getDamagedNumbers().isEmpty()) {
@@ -151,9 +151,14 @@ final class ObjectScrubber {
         long sizeBytes;
         try {
             sizeBytes = transfers.checkObject(heights, isReleased);
-        } catch (ObjectDamageException | ObjectReadException | ObjectConflictException failure) {
-            recordFailedRead(number, failure);
+        } catch (ObjectDamageException | ObjectConflictException failure) {
+            recordDamage(number, failure);
             return 0;
+        } catch (ObjectReadException storeFailure) {
+            // The check is repeated after the loop's delay, before the pass continues.
+            suspectedNumbers = suspectedNumbers.unite(LongRanges.of(number));
+            probe.probeStore();
+            throw storeFailure;
         }
         ReadErrors readErrors = files.getTier().getReadErrors();
         if (inventory.getDamagedNumbers().contains(number)

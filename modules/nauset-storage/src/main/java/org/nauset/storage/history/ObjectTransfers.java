@@ -28,7 +28,6 @@ import org.nauset.storage.object.ObjectConflictException;
 import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.object.ObjectEncoder;
 import org.nauset.storage.object.ObjectNames;
-import org.nauset.storage.object.ObjectReadException;
 import org.nauset.storage.object.ObjectReader;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.object.ObjectStore;
@@ -40,14 +39,6 @@ import org.nauset.storage.object.ReleasedFileDisk;
  * repeated after a crash.
  */
 final class ObjectTransfers {
-    /** When an upload replaces an object that it cannot compare with its file. */
-    enum Replacement {
-        NEVER,
-        IF_DAMAGED,
-        /** For an object whose reads have failed while those of others succeeded. */
-        IF_DAMAGED_OR_UNREADABLE
-    }
-
     private final int fileBlockCount;
     private final Genesis genesis;
     private final ObjectStorage storage;
@@ -69,9 +60,10 @@ final class ObjectTransfers {
     /**
      * Uploads a file, and the index of a complete one. An intact object is not written again, which a bucket may refuse.
      *
+     * @param hasConflicted an earlier upload has found other content, so that no damaged reply permits a replacement
      * @throws ObjectConflictException if the object has other content
      */
-    void uploadFile(LongRanges heights, Replacement replacement) throws IOException {
+    void uploadFile(LongRanges heights, boolean hasConflicted) throws IOException {
         long number = getFileNumber(heights);
         try (DiskFile file = openLocalFile(FileKind.BLOCKS, number)) {
             ObjectEncoder encoder = new ObjectEncoder(file);
@@ -81,7 +73,7 @@ final class ObjectTransfers {
                 }
             }
             String key = formatBlocksKey(heights);
-            if (needsUpload(key, encoder.getIdentity(), replacement)) {
+            if (needsUpload(key, encoder.getIdentity(), hasConflicted)) {
                 if (isComplete(heights)) {
                     uploadIndex(number);
                 }
@@ -147,7 +139,7 @@ final class ObjectTransfers {
         return identity.sizeBytes();
     }
 
-    private boolean needsUpload(String key, ContentIdentity identity, Replacement replacement) throws IOException {
+    private boolean needsUpload(String key, ContentIdentity identity, boolean hasConflicted) throws IOException {
         String conflict = "holds other blocks than the archive's verified file;"
                 + " check it with `nauset audit verify`, and move it out of the bucket";
         try {
@@ -157,12 +149,9 @@ final class ObjectTransfers {
             }
             reader.checkContent(key, identity);
             return false;
-        } catch (ObjectDamageException | ObjectReadException exception) {
-            if (replacement == Replacement.NEVER) {
+        } catch (ObjectDamageException damage) {
+            if (hasConflicted) {
                 throw new ObjectConflictException(key, conflict);
-            }
-            if (exception instanceof ObjectReadException && replacement == Replacement.IF_DAMAGED) {
-                throw exception;
             }
             return true;
         }
@@ -175,7 +164,7 @@ final class ObjectTransfers {
             String key = formatKey(FileKind.INDEX, number);
             try {
                 createReader().checkContent(key, encoder.getIdentity());
-            } catch (ObjectDamageException | ObjectReadException missingOrDamaged) {
+            } catch (ObjectDamageException missingOrDamaged) {
                 encoder.uploadTo(store, key);
             }
         }

@@ -154,6 +154,14 @@ public final class BlockIndex implements BlockSource {
         reloadCoverage(coverage.fileNumbers().subtract(LongRanges.of(number)));
     }
 
+    /** Removes files from the set without deleting them. */
+    public synchronized void removeIndexes(LongRanges numbers) throws IOException {
+        for (long number : numbers) {
+            deleteIndex(number);
+        }
+        reloadCoverage(coverage.fileNumbers().subtract(numbers));
+    }
+
     /** Deletes the files from firstNumber to endNumber, exclusive, which are the oldest. No other summary changes. */
     public void deleteOldestFiles(long firstNumber, long endNumber) throws IOException {
         synchronized (this) {

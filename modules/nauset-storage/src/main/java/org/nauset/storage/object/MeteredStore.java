@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Counts the transferred bytes, and tells a failed read of the store from a local error by {@link ObjectReadException}. Thread-safe. */
+/** Counts the transferred bytes. Thread-safe. */
 public final class MeteredStore implements ObjectStore {
     private final ObjectStore store;
     private final LongAdder downloadedBytes = new LongAdder();
@@ -27,15 +27,9 @@ public final class MeteredStore implements ObjectStore {
 
     @Override
     public Bytes readRange(String key, long offset, int length) throws IOException {
-        try {
-            Bytes content = store.readRange(key, offset, length);
-            downloadedBytes.add(content.getLength());
-            return content;
-        } catch (ObjectDamageException damage) {
-            throw damage;
-        } catch (IOException exception) {
-            throw new ObjectReadException(key, exception);
-        }
+        Bytes content = store.readRange(key, offset, length);
+        downloadedBytes.add(content.getLength());
+        return content;
     }
 
     @Override

@@ -2,7 +2,7 @@ package org.nauset.storage.object;
 
 import java.io.IOException;
 
-/** The store has responded, but the object is missing or fails a check. A later response may be intact. */
+/** The store has responded, but the object is missing, unreadable or fails a check. A later response may be intact. */
 public final class ObjectDamageException extends IOException {
     private static final long serialVersionUID = 1L;
 

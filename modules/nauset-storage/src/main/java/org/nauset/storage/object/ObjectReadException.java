@@ -2,7 +2,7 @@ package org.nauset.storage.object;
 
 import java.io.IOException;
 
-/** The store has refused or not completed a read. Only a request for another object shows whether the whole store fails. */
+/** A read has failed, and so have reads of other objects. That shows nothing about its object. */
 public final class ObjectReadException extends IOException {
     private static final long serialVersionUID = 1L;
 

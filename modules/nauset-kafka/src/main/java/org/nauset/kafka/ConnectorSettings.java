@@ -110,7 +110,8 @@ record ConnectorSettings(
                     + "=connector, without which the task cannot detect a worker that uses no transactions");
         }
         Long maxRequestBytes = Longs.tryParse(getProperty(properties, MAX_REQUEST_SIZE));
-        if (maxRequestBytes == null || maxRequestBytes < MAX_RECORD_BYTES) {
+        // A worker that permits no overrides sets the limit itself, where the connector cannot see it.
+        if (maxRequestBytes != null && maxRequestBytes < MAX_RECORD_BYTES) {
             throw new ConfigException("one large payload would stop the task; expected at least " + MAX_RECORD_BYTES
                     + " in " + MAX_REQUEST_SIZE + ", and in the topic's max.message.bytes");
         }

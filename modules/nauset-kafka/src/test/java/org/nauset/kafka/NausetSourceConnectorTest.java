@@ -48,6 +48,13 @@ class NausetSourceConnectorTest {
         assertThat(connector.taskConfigs(4)).containsExactly(INBOX_PROPERTIES);
     }
 
+    @Test
+    void needsNoProducerOverride() {
+        Map<String, String> properties = new HashMap<>(INBOX_PROPERTIES);
+        properties.keySet().removeIf(name -> name.startsWith("producer.override."));
+        assertThat(listErrors(properties)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "nauset.config, , nauset.config",

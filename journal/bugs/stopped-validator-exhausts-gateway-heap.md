@@ -15,3 +15,7 @@ gRPC offers no way to cancel the timer, so the backoff also bounds that memory: 
 **Test.** `ResourceBoundsTest.busyGatewayBacksOffFromAFailingValidator`.
 
 **Cost.** A restarted validator becomes a busy gateway's standby up to 6 s later.
+
+**A test that the first version failed.** It drew a further random number for the standby's jitter, and `GatewayRoutingTest`'s mixed lies on `global` then had one refusal. The standby now reuses the pool's draw.
+The backoff was not the cause: without the further draw, ten seeds gave the same latencies as release 0.4.0 and no refusal, and with it one of ten had that refusal. So this scenario can refuse a payment in either
+release, which belongs to the known refusals under lies.

@@ -2,7 +2,6 @@ package org.nauset.client.internal.routing;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 
 /** The least time before a gateway dials a validator again whose link has failed. No other validator's success shortens it. */
 final class DialBackoffs {
@@ -17,16 +16,17 @@ final class DialBackoffs {
 
     private final Map<Integer, Failure> failures = new HashMap<>();
 
-    /** The delay for a link that envelopes wait for doubles from minDemandMillis to maxDemandMillis. */
+    /** The delay for a link that envelopes wait for doubles from minDemandMillis to maxDemandMillis. That of a standby includes jitterMillis. */
     void recordFailure(
-            int validatorIndex, long minDemandMillis, long maxDemandMillis, RandomGenerator random, long nowMillis) {
+            int validatorIndex, long minDemandMillis, long maxDemandMillis, long jitterMillis, long nowMillis) {
         Failure previous = failures.get(validatorIndex);
         int attemptIndex = previous == null || nowMillis - previous.demandMillis() > EXPIRY_MILLIS
                 ? 0
                 : previous.attemptIndex() + 1;
         // Without jitter, so that it never outlasts the pool's own backoff during an outage.
         long demandMillis = Math.min(maxDemandMillis, minDemandMillis << Math.min(attemptIndex, Short.SIZE));
-        long standbyMillis = Backoff.drawDelay(MIN_STANDBY_MILLIS, attemptIndex, MAX_STANDBY_MILLIS, random);
+        long standbyMillis =
+                Math.min(MAX_STANDBY_MILLIS, MIN_STANDBY_MILLIS << Math.min(attemptIndex, Short.SIZE)) + jitterMillis;
         failures.put(validatorIndex, new Failure(attemptIndex, nowMillis + demandMillis, nowMillis + standbyMillis));
     }
 

@@ -291,7 +291,8 @@ final class LinkPool {
         long maxDelayMillis = MAX_RECONNECT_MILLIS / (attemptIndex < FAST_RECONNECT_COUNT ? maxHandshakeCount : 1);
         nextConnectMillis =
                 nowMillis + Backoff.drawDelay(MIN_RECONNECT_MILLIS, attemptIndex, maxDelayMillis, ports.getRandom());
-        backoffs.recordFailure(link.validatorIndex, MIN_RECONNECT_MILLIS, maxDelayMillis, ports.getRandom(), nowMillis);
+        backoffs.recordFailure(
+                link.validatorIndex, MIN_RECONNECT_MILLIS, maxDelayMillis, nextConnectMillis - nowMillis, nowMillis);
         postponeMaintenance(nowMillis);
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);

@@ -253,6 +253,11 @@ public final class LogStore implements ValidatorStore, AutoCloseable {
     }
 
     @Override
+    public void setOfferedHeights(LongRanges heights) {
+        history.setOfferedHeights(heights);
+    }
+
+    @Override
     public void saveSnapshot(Snapshot snapshot) {
         long height = snapshot.getHeight();
         if (height <= savedSnapshotHeight) {

@@ -31,6 +31,25 @@ class MissingIndexTest extends StoreTestBase {
     }
 
     @Test
+    void archivePrunesNoUnindexedFileBelowItsFirstRequiredHeight() throws IOException {
+        StoreSettings settings = initializeArchive(1);
+        openStore(settings);
+        fixture.runRounds(1, 305);
+        closeStore();
+        Files.delete(archiveDisk.directory.resolve("00000000/000000000000.index"));
+        for (String name : archiveDisk.listNames(".summary")) {
+            Files.delete(archiveDisk.directory.resolve(name));
+        }
+        archiveDisk.readFault = (name, _, _) -> name.endsWith("00.blocks");
+
+        openStore(settings.withArchiveFirstHeight(300));
+        fixture.advanceTime(1000);
+
+        assertThat(fixture.getArchive().getFirstRetainedPosition()).isZero();
+        assertThat(fixture.getArchive().getAbandonedHeights()).isEqualTo(LongRanges.EMPTY);
+    }
+
+    @Test
     void dataDirectoryPrunesNothingWhileItRebuildsItsIndexes() throws IOException {
         replaceDataDisk(TestStore.SETTINGS, 100);
         fixture.backfillGaps();

@@ -2,6 +2,7 @@ package org.nauset.consensus.epoch;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.PeerOutbox;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -13,6 +14,7 @@ import org.nauset.consensus.sync.OtherEpochSync;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.epoch.EpochChain;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * Supplies what a session's own committee cannot. A validator that is epochs behind gets a snapshot or blocks from the newest
@@ -29,10 +31,17 @@ final class OtherEpochSources {
     /** After this long, departed members are asked for blocks that members claim too, because a liar can supply them slowly. */
     private static final long BACKFILL_TIMEOUT_MILLIS = 40_000;
 
+    /** After a session's start, a departed member has this long to connect and report its blocks. */
+    private static final long REPORT_TIMEOUT_MILLIS = 10_000;
+
+    private static final long OFFER_INTERVAL_MILLIS = 250;
+
     private final RunnerContext context;
     private final EpochSession session;
     private final ClusterContext cluster;
+    private final long startMillis;
     private @Nullable OtherEpochSync sync;
+    private long nextOfferMillis = Long.MIN_VALUE;
 
     /** When the session's epoch was last the newest known one. */
     private long currentMillis;
@@ -46,6 +55,7 @@ final class OtherEpochSources {
         this.cluster = cluster;
         currentMillis = context.ports().clock().getMonotonicMillis();
         completeMillis = currentMillis;
+        startMillis = currentMillis;
     }
 
     void handleMessage(int memberIndex, PeerMessage message) {
@@ -67,6 +77,10 @@ final class OtherEpochSources {
             return downloadEpochEnd(nowMillis, newestEpoch);
         }
         currentMillis = nowMillis;
+        if (nowMillis >= nextOfferMillis) {
+            nextOfferMillis = nowMillis + OFFER_INTERVAL_MILLIS;
+            context.ports().store().setOfferedHeights(findOfferedHeights(nowMillis, newestEpoch));
+        }
         BackfillStatus backfill = session.core.getBackfillStatus();
         if (backfill.missingHeights().isEmpty()) {
             completeMillis = nowMillis;
@@ -90,6 +104,20 @@ final class OtherEpochSources {
                 && (epochs.getEpoch(newestEpoch - 1).committee().isRemoved(context.ownMemberIndex())
                         || (sync != null && sync.getCommittee().epoch() == newestEpoch && sync.hasEpochOrdered()))
                 && context.ports().clock().getMonotonicMillis() >= stalledSinceMillis + RETIREMENT_TIMEOUT_MILLIS;
+    }
+
+    /** The core asks no departed member, so its unobtainable heights are no proof of a loss. */
+    private LongRanges findOfferedHeights(long nowMillis, int newestEpoch) {
+        if (newestEpoch == 0 || session.isRetired()) {
+            return LongRanges.EMPTY;
+        }
+        Committee previous =
+                context.proofs().getChain().getEpoch(newestEpoch - 1).committee();
+        if (previous.listMemberIndexes().stream().allMatch(index -> session.findPeerIndex(index) >= 0)) {
+            return LongRanges.EMPTY;
+        }
+        LongRanges heights = getSync(newestEpoch - 1).findOfferedHeights();
+        return nowMillis < startMillis + REPORT_TIMEOUT_MILLIS ? LongRanges.from(1) : heights;
     }
 
     private long downloadEpochEnd(long nowMillis, int newestEpoch) {

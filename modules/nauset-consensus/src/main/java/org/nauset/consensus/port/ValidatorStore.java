@@ -74,6 +74,9 @@ public interface ValidatorStore {
      */
     void setUnobtainableHeights(LongRanges heights);
 
+    /** Replaces the set of heights that departed members may still supply. None of them counts as pruned for being unobtainable. */
+    void setOfferedHeights(LongRanges heights);
+
     /** Saves a snapshot above all saved before. Its own block may be missing. */
     void saveSnapshot(Snapshot snapshot);
 

@@ -149,6 +149,18 @@ final class Backfill {
         }
     }
 
+    /** The heights that the peers claim, unless their replies have discredited them. */
+    LongRanges findClaimedHeights() {
+        LongRanges heights = LongRanges.EMPTY;
+        for (int peer = 0; peer < suppliers.size(); peer++) {
+            PeerStatus peerStatus = peerHeights.findStatus(peer);
+            if (peerStatus != null && !suppliers.get(peer).isDiscredited) {
+                heights = heights.unite(reports.estimateHeights(peer, peerStatus));
+            }
+        }
+        return heights;
+    }
+
     void storeBlock(CertifiedBlock block) {
         store.storeBackfilledBlock(block);
     }

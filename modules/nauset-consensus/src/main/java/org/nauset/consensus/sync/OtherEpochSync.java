@@ -5,6 +5,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.nauset.consensus.block.CertifiedChain;
+import org.nauset.consensus.collection.LongRanges;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.PeerMessage;
@@ -98,6 +99,12 @@ public final class OtherEpochSync {
             backfill.startDownloads(MAX_BACKFILL_DOWNLOADS);
         }
         return nextPollMillis;
+    }
+
+    /** The heights that {@link #downloadHistory} can expect. */
+    public LongRanges findOfferedHeights() {
+        peerHeights.refreshHeights();
+        return backfill.findClaimedHeights();
     }
 
     private boolean startPoll() {

@@ -19,6 +19,7 @@ import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.ResharingMessage;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.ControlRecord;
@@ -317,6 +318,37 @@ class EpochBoundaryTest {
         cluster.startValidator(4);
 
         cluster.waitUntil("the erasure", () -> changes.listSecrets(4).isEmpty());
+    }
+
+    /** Members deny the first blocks, and the retired validator holds them or has stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prunesNoBlockThatARetiredValidatorOffers(boolean isStopped) {
+        startCluster(script -> {
+            script.validatorCount = 5;
+            script.snapshotInterval = 10;
+            script.gcDepth = 10;
+            script.storeCustomizer = settings -> settings.withSegmentBytes(16 << 10)
+                    .withRetention(settings.validatorIndex() % 4 == 0 ? StoreSettings.UNLIMITED_RETENTION : 1, null);
+        });
+        cluster.waitForIdenticalBlocks(5);
+        cluster.runFor(10_000);
+        changes.changeCommittee(proposal -> proposal.removeMember(4));
+        changes.waitForRole(4, EpochStatus.Role.RETIRED);
+        assertThat(cluster.getProcess(1).getArchive().getFirstRetainedHeight()).isGreaterThan(1);
+        if (isStopped) {
+            cluster.stopValidator(4);
+        }
+
+        cluster.replaceDisk(0);
+
+        changes.waitForVoters(0);
+        BlockArchive archive = cluster.getProcess(0).getArchive();
+        cluster.waitUntil(
+                "the first block or its loss",
+                () -> archive.getStoredHeights().contains(1)
+                        || !archive.getAbandonedHeights().isEmpty());
+        assertThat(archive.getAbandonedHeights().contains(1)).isEqualTo(isStopped);
     }
 
     @Test

@@ -146,12 +146,15 @@ public final class Archive {
 
     /** The heights that the archive may hold although its index omits them. No listing proves that a store lacks an object. */
     LongRanges getPossibleHeights() {
-        Mount current = mount;
-        LongRanges unexaminedHeights =
-                current == null ? LongRanges.from(1) : current.filler().getUnexaminedHeights();
         return archiver != null || inventory.hasReleaseRecords()
-                ? unexaminedHeights.unite(requiredHeights)
-                : unexaminedHeights;
+                ? getUnexaminedHeights().unite(requiredHeights)
+                : getUnexaminedHeights();
+    }
+
+    /** The heights that may be in a file whose index is missing. */
+    LongRanges getUnexaminedHeights() {
+        Mount current = mount;
+        return current == null ? LongRanges.from(1) : current.filler().getUnexaminedHeights();
     }
 
     boolean awaitsObjectListing() {

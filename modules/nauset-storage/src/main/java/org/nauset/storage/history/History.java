@@ -41,6 +41,7 @@ public final class History {
     private final Retention retention;
     private final Scrubber scrubber;
     private final MaintenanceLoop loop;
+    private volatile LongRanges offeredHeights = LongRanges.EMPTY;
     private long deferredIndexMillis = Long.MAX_VALUE;
 
     /** Reads the data directory's block files on the calling thread. The archive is opened in the background. */
@@ -96,6 +97,10 @@ public final class History {
 
     public void setUnobtainableHeights(LongRanges heights) {
         context.unobtainableHeights = heights;
+    }
+
+    public void setOfferedHeights(LongRanges heights) {
+        offeredHeights = heights;
     }
 
     /** Retention keeps the segments from endSegment on, and the blocks above lastHeight. */
@@ -157,11 +162,16 @@ public final class History {
         BlockTiers archiveTiers = getArchiveTiers();
         boolean isContentKnown = archive == null || !archiveTiers.listTiers().isEmpty();
         if (isContentKnown && (archive != null || !context.unobtainableHeights.isEmpty())) {
-            LongRanges unobtainableHeights = getUnobtainableHeights();
+            LongRanges lostHeights = findLostHeights(retained);
             Coverage stored = data.getTiers().appendTiers(archiveTiers).getCoverage();
             long storedHeight = stored.heights().getFirst();
-            if (storedHeight > 0 && unobtainableHeights.containsAll(LongRanges.of(expectedHeight, storedHeight - 1))) {
+            if (storedHeight > 0 && lostHeights.containsAll(LongRanges.of(1, storedHeight - 1))) {
                 return new RetainedRange(retained.firstSegment(), storedHeight, stored.firstPosition());
+            }
+            if (storedHeight > 0
+                    && !lostHeights.containsAll(LongRanges.of(1, Math.min(storedHeight, expectedHeight) - 1))) {
+                // A file below archive_first_height has yet to be examined.
+                return new RetainedRange(retained.firstSegment(), 1, 0);
             }
         }
         return expectedHeight == retained.firstHeight()
@@ -175,8 +185,7 @@ public final class History {
         if (archive != null && archiveTiers.listTiers().isEmpty()) {
             return LongRanges.EMPTY;
         }
-        return getUnobtainableHeights()
-                .unite(LongRanges.of(1, findFirstRequiredHeight(data.getRetained()) - 1))
+        return findLostHeights(data.getRetained())
                 .subtract(
                         data.getTiers().appendTiers(archiveTiers).getCoverage().heights())
                 .subtract(data.getBlockFiles().getStagedHeights());
@@ -224,12 +233,20 @@ public final class History {
         data.getBlockFiles().close();
     }
 
-    /** The heights that no peer supplies, and that no object and no file without an index may hold. */
+    /** The heights that no peer or departed member supplies, and that no object and no file without an index may hold. */
     private LongRanges getUnobtainableHeights() {
         return context.unobtainableHeights
+                .subtract(offeredHeights)
                 .subtract(filler.getUnexaminedHeights()
                         .intersect(LongRanges.from(data.getRetained().firstHeight())))
                 .subtract(archive == null ? LongRanges.EMPTY : archive.getPossibleHeights());
+    }
+
+    /** The heights that are lost unless an index lists them: the unobtainable ones, and those that no directory must hold. */
+    private LongRanges findLostHeights(RetainedRange retained) {
+        return LongRanges.of(1, findFirstRequiredHeight(retained) - 1)
+                .subtract(archive == null ? LongRanges.EMPTY : archive.getUnexaminedHeights())
+                .unite(getUnobtainableHeights());
     }
 
     private long findFirstRequiredHeight(RetainedRange retained) {

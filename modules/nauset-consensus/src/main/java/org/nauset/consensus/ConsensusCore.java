@@ -438,7 +438,8 @@ public final class ConsensusCore implements EpochCore {
                 verification.getVerifiedSignatureCount(),
                 orderer.getCoinDecisionCount(),
                 graph.getQuorumCompletionCounts(),
-                creator.copyWaitMillis());
+                creator.copyWaitMillis(),
+                creator.hasPendingUnit());
     }
 
     private void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit) {

@@ -191,7 +191,8 @@ public final class FollowerCore implements EpochCore {
                 0,
                 0,
                 zeros,
-                Map.of());
+                Map.of(),
+                /* isOwnUnitPending= */ false);
     }
 
     /** An observer knows that it keeps up only while f + 1 validators report their heights. */

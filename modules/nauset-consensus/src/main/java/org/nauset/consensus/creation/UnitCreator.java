@@ -164,6 +164,11 @@ public final class UnitCreator {
         waits.recordWait(RoundWait.PAUSE);
     }
 
+    /** True while an own unit waits for its remote signature or for its sync. */
+    public boolean hasPendingUnit() {
+        return unsignedUnit != null || isSyncing;
+    }
+
     public Map<RoundWait, Long> copyWaitMillis() {
         return waits.copyTotalMillis();
     }

@@ -16,6 +16,7 @@ import java.util.Map;
  * @param coinDecisionCount the candidates decided with the coin
  * @param quorumCompletionCounts by creator, the rounds in which its unit completed the quorum here
  * @param roundWaitMillis how long own units have waited for each reason; a missing one counts as 0
+ * @param isOwnUnitPending an own unit waits for its remote signature or for its sync
  */
 public record CoreStatus(
         Phase phase,
@@ -38,7 +39,8 @@ public record CoreStatus(
         long verifiedSignatureCount,
         long coinDecisionCount,
         List<Long> quorumCompletionCounts,
-        Map<RoundWait, Long> roundWaitMillis) {
+        Map<RoundWait, Long> roundWaitMillis,
+        boolean isOwnUnitPending) {
 
     /** The lowest height that backfill has yet to fetch, or 0. */
     public long missingBlockHeight() {
@@ -76,7 +78,8 @@ public record CoreStatus(
                 verifiedSignatureCount,
                 coinDecisionCount,
                 quorumCompletionCounts,
-                roundWaitMillis);
+                roundWaitMillis,
+                isOwnUnitPending);
     }
 
     /** Only an ACTIVE validator accepts submissions. */

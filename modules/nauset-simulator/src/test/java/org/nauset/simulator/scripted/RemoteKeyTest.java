@@ -98,6 +98,7 @@ class RemoteKeyTest {
         cluster.runFor(5000);
         assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThan(round + 5);
         assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(round);
+        assertThat(cluster.getStatus(0).isOwnUnitPending()).isTrue();
 
         keys.get(0).isOffline = false;
 

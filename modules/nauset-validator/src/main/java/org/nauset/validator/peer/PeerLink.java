@@ -75,6 +75,7 @@ final class PeerLink {
     private long nextWarningNanos = System.nanoTime();
     private long backoffMillis = MIN_REDIAL_DELAY_MILLIS;
     private long yieldDelayMillis;
+    private long yieldEndNanos = System.nanoTime();
     private boolean isRedialScheduled;
     private boolean isLossLogged;
 
@@ -248,6 +249,7 @@ final class PeerLink {
         if (closed == connection) {
             boolean wasStable = System.nanoTime() - connectedNanos > STABLE_CONNECTION_NANOS;
             yieldDelayMillis = connector.yieldPolicy.get().computeDelayMillis(yieldDelayMillis, wasStable);
+            yieldEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(drawDelayMillis(yieldDelayMillis));
             connection = null;
             setKeyRank(PeerEndpoint.UNTRUSTED_RANK);
             if (wasStable) {
@@ -341,17 +343,22 @@ final class PeerLink {
             return;
         }
         // The higher index always waits the longest delay, so that the two ends rarely dial at once.
-        long maxDelayMillis =
-                Math.max(yieldDelayMillis, isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS);
+        long maxDelayMillis = isLowerIndex || lane == Lane.BULK ? backoffMillis : MAX_REDIAL_DELAY_MILLIS;
         backoffMillis = Math.min(MAX_REDIAL_DELAY_MILLIS, 2 * backoffMillis);
         isRedialScheduled = true;
-        connector.scheduleTask(
-                this::redialPeer, ThreadLocalRandom.current().nextLong(maxDelayMillis / 2, maxDelayMillis));
+        connector.scheduleTask(this::redialPeer, drawDelayMillis(maxDelayMillis));
     }
 
+    private static long drawDelayMillis(long maxDelayMillis) {
+        return ThreadLocalRandom.current().nextLong(maxDelayMillis / 2, maxDelayMillis + 1);
+    }
+
+    /** Yielding ends with its cause, because the cluster may need this validator, and its peers may be unable to dial it. */
     private synchronized void redialPeer() {
         isRedialScheduled = false;
-        if (lane == Lane.LIVE || sendQueue.getQueuedBytes() > 0) {
+        if (System.nanoTime() - yieldEndNanos < 0 && connector.yieldPolicy.get() != YieldPolicy.NEVER) {
+            scheduleRedial();
+        } else if (lane == Lane.LIVE || sendQueue.getQueuedBytes() > 0) {
             dialPeer();
         }
     }

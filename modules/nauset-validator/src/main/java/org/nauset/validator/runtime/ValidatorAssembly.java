@@ -172,7 +172,9 @@ final class ValidatorAssembly {
         if (core.phase() == CoreStatus.Phase.RECOVERING || status.epoch().role() == EpochStatus.Role.OBSERVING) {
             return YieldPolicy.GRADUALLY;
         }
-        return core.maintenance().hasStoppedSigning() ? YieldPolicy.AT_ONCE : YieldPolicy.NEVER;
+        // A pause or a lag stops the signing too, but only connections can end that.
+        boolean hasLocalFault = status.isDiskFull() || core.isOwnUnitPending();
+        return core.maintenance().hasStoppedSigning() && hasLocalFault ? YieldPolicy.AT_ONCE : YieldPolicy.NEVER;
     }
 
     private PeerTransport createTransport() {

@@ -311,7 +311,8 @@ final class ApiFixture implements AutoCloseable {
                 0,
                 0,
                 List.of(),
-                Map.of());
+                Map.of(),
+                /* isOwnUnitPending= */ false);
         return new ServiceStatus(core, epochs.getStatus(), List.of(1, 2), 0, 1234, isDiskNearlyFull, isDiskFull);
     }
 }

@@ -72,6 +72,26 @@ class PeerTransportTest {
     }
 
     @Test
+    void yieldingEndsWithItsCause() throws Exception {
+        Node peer = cluster.startNode(0);
+        try (BlackHoleProxy proxy = new BlackHoleProxy(cluster.addresses.get(0), 0)) {
+            Node node = startNodeBehindProxy(proxy);
+            TransportCluster.waitUntilLinked(peer, 0, node, 1);
+            long connectionCount = node.transport.getStatistics(0).getConnectionCount();
+            AtomicLong queryCount = new AtomicLong();
+            node.transport.setYieldPolicy(
+                    () -> queryCount.incrementAndGet() <= 2 ? YieldPolicy.AT_ONCE : YieldPolicy.NEVER);
+
+            proxy.silenceExistingConnections();
+
+            TestSupport.waitUntil(
+                    "the node has dialed again",
+                    () -> node.transport.getStatistics(0).getConnectionCount() > connectionCount);
+            assertThat(queryCount).hasValueGreaterThan(2);
+        }
+    }
+
+    @Test
     void deliversOneStepInOrderWithOneFlushPerPeer() {
         Node sender = cluster.startNode(0);
         Node firstReceiver = startDialOnlyNode(1);

@@ -55,7 +55,8 @@ class StatusSamplerTest {
             0,
             0,
             List.of(),
-            Map.of());
+            Map.of(),
+            /* isOwnUnitPending= */ false);
 
     private static final EpochStatus EPOCH_STATUS =
             new EpochStatus(SampleChange.EPOCH, EpochStatus.Role.VOTING, ChangeState.INITIAL, false, false);

@@ -50,6 +50,15 @@ def append_settings(config_file: str, settings: dict[str, object]) -> None:
         output.writelines(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
 
 
+def remove_settings(config_file: str, *names: str) -> None:
+    lines = Path(config_file).read_text().splitlines(keepends=True)
+    Path(config_file).write_text("".join(line for line in lines if line.partition(" = ")[0] not in names))
+
+
+def get_epoch_file(client_name: str) -> Path:
+    return Path(f"epochs/{client_name}.json")
+
+
 class Consortium:
     def __init__(self, cleanups: ExitStack, recorder: Recorder, seed: int, base_port: int, has_upgrade: bool):
         self.recorder = recorder
@@ -63,6 +72,8 @@ class Consortium:
         # With f + 1 archives of honest validators, no entry may ever be reported as pruned.
         self.archivers = sorted(self.generator.sample([index for index in indexes if index not in self.liars], fault_count + 1))
         self.committee = list(indexes)
+        # Every spelling by which a payment may address the party.
+        self.party_names = {member: [f"index:{member}", f"member-{member}"] for member in PARTIES}
         # At the default, seven validators and their readers saturate four cores.
         self.pacing_settings: dict[str, object] = {"round_interval_millis": 120} if self.initial_count > 4 else {}
         self.next_port = base_port + 3 * (self.initial_count + 1)
@@ -146,6 +157,7 @@ class Consortium:
 
     def start_validators(self, duration_seconds: int) -> None:
         Path("logs").mkdir()
+        Path("epochs").mkdir()
         options = f"--validators {self.initial_count} --gateways {len(PARTIES)} --base-port {self.base_port}"
         self.run_command(f"cluster init --dir . {options}", self.initial_release)
         self.disk_full_fault = write_scenario(self.generator, self.initial_count, self.liars, duration_seconds)
@@ -200,7 +212,16 @@ class Consortium:
         config_file = f"gateways/{name}.toml"
         Path(config_file).write_text(Path(f"gateways/{member}.toml").read_text())
         append_settings(config_file, self.route_to_validators(name, "validator_addresses"))
+        append_settings(config_file, {"epoch_file": str(get_epoch_file(name).absolute())})
         return config_file
+
+    def revert_epoch_file(self, name: str, generator: random.Random) -> None:
+        """Gives a stopped client the epoch file of an earlier epoch, or none."""
+        source = generator.choice([None, *sorted(Path("epochs").glob("earlier-*.json"))])
+        self.recorder.add_event("epoch_file_loss", name=name, source=source and source.name)
+        get_epoch_file(name).unlink(missing_ok=True)
+        if source:
+            shutil.copy(source, get_epoch_file(name))
 
     def write_token(self, name: str) -> str:
         Path(f"state/{name}").mkdir(mode=0o700, parents=True)
@@ -259,6 +280,7 @@ class Consortium:
                 append_settings(config_file, {"observer_address": address, "observer_public_key": public_key})
             else:
                 append_settings(config_file, self.route_to_validators(name, "validator_addresses"))
+            append_settings(config_file, {"epoch_file": str(get_epoch_file(name).absolute())})
             Path(name, "keyring").mkdir(mode=0o700)
             options = f"--config {config_file} --keyring {name}/keyring --state-dir {self.write_token(name)}"
             self.add_service(name, port, f"reader serve {options} --listen 127.0.0.1:{port}").start_process()

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager
+from functools import partial
 from pathlib import Path
 from subprocess import check_call
 
@@ -241,7 +242,11 @@ class FaultInjector:
     def draw_client_crash(self) -> Fault:
         service = self.generator.choice(self.list_clients())
         method = self.generator.choice(["kill", "kill", "pause", "pause", "terminate"])
-        description, names, effect = self.create_stop(method, [service], method)
+        if method != "pause" and service.name != "observer" and self.generator.random() < 0.5:
+            revert_file = partial(self.consortium.revert_epoch_file, service.name, self.fork_generator())
+            description, names, effect = self.create_stop("epoch_file_loss", [service], method, revert_file)
+        else:
+            description, names, effect = self.create_stop(method, [service], method)
         return description, names + (["database"] if "postgresql" in service.name and method != "pause" else []), effect
 
     def draw_database_crash(self) -> Fault:

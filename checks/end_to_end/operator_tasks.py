@@ -2,13 +2,24 @@
 
 import json
 import random
+import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from consortium import CURRENT, JOURNAL_MEMBERS, PARTIES, TIMEOUT_SECONDS, Consortium, count_tolerated_faults
+from consortium import (
+    CURRENT,
+    JOURNAL_MEMBERS,
+    PARTIES,
+    RETENTION_BYTES,
+    TIMEOUT_SECONDS,
+    Consortium,
+    append_settings,
+    count_tolerated_faults,
+    remove_settings,
+)
 
 
 def publish_key(consortium: Consortium, member: int, options: str = "", copy_delay_seconds: float = 0) -> None:
@@ -63,14 +74,17 @@ def approve_change(consortium: Consortium, options: str) -> int:
 
     consortium.wait_until("reconfigure status succeeds", update_status)
     epoch = status["epoch"] + 1
+    shutil.copy("epochs.json", "epochs/partial.json")
+    Path("epochs/partial.json").rename(f"epochs/earlier-{epoch - 1}.json")
+    arguments = f"{proposal_file} --allow-many-absent" if "--absent" in options else str(proposal_file)
     consortium.recorder.add_step("reconfiguration", epoch=epoch, options=options)
-    consortium.repeat_command(f"reconfigure propose --config members/0/member.toml --output {proposal_file} {options}")
+    consortium.repeat_command(f"reconfigure propose --config members/0/member.toml --output {arguments} {options}")
     quorum_size = len(consortium.committee) - count_tolerated_faults(len(consortium.committee))
 
     def advance_change() -> bool:
         if update_status() and status["epoch"] < epoch and status["phase"] == "stable":
             for member in consortium.committee[:quorum_size]:
-                consortium.try_command(f"reconfigure approve --config members/{member}/member.toml {proposal_file}")
+                consortium.try_command(f"reconfigure approve --config members/{member}/member.toml {arguments}")
         time.sleep(1)
         return status["epoch"] >= epoch
 
@@ -98,6 +112,53 @@ def activate_protocol_version(consortium: Consortium, generator: random.Random) 
     upgrade_gateway("gateway-sqlite")
     consortium.wait_until("the new standby is active", consortium.services["gateway-postgresql-b"].is_ready)
     upgrade_gateway("gateway-postgresql-a")
+
+
+def rename_party(consortium: Consortium, member: int, options: str) -> None:
+    """Payers then use both names. The change also has options."""
+    directory, name = f"validators/{member}", f"renamed-{member}"
+    key_options = f"--keep-validator-key --member-key members/{member}/member.key"
+    consortium.run_command(f"validator join --config {directory}/validator.toml {key_options} --name {name}")
+    approve_change(consortium, f"{options} --announcement {directory}/announcement.json")
+    consortium.party_names[member].append(name)
+
+
+def check_name_is_refused(consortium: Consortium, name: str) -> None:
+    """A newcomer announces a name that another member has had."""
+    consortium.wait_until("reconfigure status succeeds", lambda: read_status(consortium))
+    consortium.run_command(
+        f"validator join --dir namesake --genesis genesis.json --epochs epochs.json --index {consortium.initial_count}"
+        + f" --name {name} --peer-address namesake.invalid:1 --client-address namesake.invalid:2"
+    )
+
+    def is_refused() -> bool:
+        options = "--output namesake/proposal.json --announcement namesake/announcement.json"
+        result = consortium.try_command(f"reconfigure propose --config members/0/member.toml {options}")
+        if result.returncode == 0:
+            raise RuntimeError(f"a proposal passes name={name} to another member")
+        return f"announces name={name}" in result.stderr
+
+    consortium.wait_until(f"a proposal with name={name} is refused", is_refused)
+
+
+def leave_history_to_absent_member(consortium: Consortium, holder: int) -> None:
+    """All other validators drop their archives and prune, and then a change names the holder absent."""
+    others = [index for index in consortium.committee if index != holder]
+    for index in others:
+        validator, config_file = consortium.get_validator(index), f"validators/{index}/validator.toml"
+        validator.stop_process("terminate")
+        remove_settings(config_file, "archive_directory", "retention_bytes")
+        append_settings(config_file, {"retention_bytes": RETENTION_BYTES})
+        consortium.restart_service(validator)
+        consortium.wait_until(f"{validator.name} is ready", validator.is_ready)
+    consortium.archivers = [holder]
+
+    def have_others_pruned() -> bool:
+        statuses = map(json.loads, consortium.try_command("status --config reader.toml").stdout.splitlines())
+        return set(others) <= {status["validator_index"] for status in statuses if status.get("first_retained_position")}
+
+    consortium.wait_until("all other validators have pruned the first entry", have_others_pruned)
+    approve_change(consortium, f"--absent index:{holder}")
 
 
 def change_members(consortium: Consortium, generator: random.Random) -> None:

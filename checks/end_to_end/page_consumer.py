@@ -31,6 +31,11 @@ class Consumer:
             else:
                 self.read_page(self.cursor, self.generator.choice([7, 1000, 10_000]), True)
 
+    def try_advance(self) -> bool:
+        cursor = self.cursor
+        self.read_page(cursor, 7, True)
+        return self.cursor > cursor
+
     def read_page(self, cursor: int, limit: int, is_following: bool) -> None:
         cursor_name = CURSOR_NAMES[self.stream]
         path = f"/v1/{self.stream}?from_{cursor_name}={cursor}&limit={limit}&wait_seconds={self.generator.choice([0, 1, 3])}"

@@ -26,6 +26,8 @@ class Payment:
     sender: int
     size_bytes: int
     recipients: tuple[int, ...] = ()
+    # The recipients as the request spells them.
+    recipient_list: str = ""
     is_sealed: bool = False
     deadline_millis: int | None = None
     # Variants are different payloads under one key.
@@ -39,15 +41,11 @@ class Payment:
     def format_query(self) -> str:
         query = ""
         if self.recipients:
-            query += f"&recipients={format_members(self.recipients)}" + ("" if self.is_sealed else "&sealed=false")
+            query += f"&recipients={self.recipient_list}" + ("" if self.is_sealed else "&sealed=false")
         if self.deadline_millis:
             deadline = datetime.datetime.fromtimestamp(self.deadline_millis // 1000, datetime.UTC)
             query += f"&deadline={deadline:%Y-%m-%dT%H:%M:%S}.{self.deadline_millis % 1000:03}Z"
         return query
-
-
-def format_members(members: tuple[int, ...]) -> str:
-    return ",".join(f"index:{member}" for member in members)
 
 
 class PaymentLoad:
@@ -67,7 +65,8 @@ class PaymentLoad:
         payment = Payment(f"k{next(self.key_numbers)}", sender, size_bytes)
         if self.consortium.can_seal.is_set() and generator.random() < 0.6:
             recipients = tuple(sorted(generator.sample(PARTIES, generator.choice([1, 1, 2]))))
-            payment = replace(payment, recipients=recipients, is_sealed=generator.random() < 0.85)
+            recipient_list = ",".join(generator.choice(self.consortium.party_names[member]) for member in recipients)
+            payment = replace(payment, recipients=recipients, recipient_list=recipient_list, is_sealed=generator.random() < 0.85)
         return payment
 
     def record_payment(self, payment: Payment) -> Payment:
@@ -78,13 +77,15 @@ class PaymentLoad:
     def run_submit_commands(self, generator: random.Random) -> None:
         config_file = self.consortium.write_gateway_config("submit", SUBMIT_MEMBER)
         while not self.is_finishing.is_set():
+            if generator.random() < 0.5:
+                self.consortium.revert_epoch_file("submit", generator)
             self.run_submit_command(generator, config_file)
 
     def run_submit_command(self, generator: random.Random, config_file: str) -> None:
         template = replace(self.draw_payment(generator, SUBMIT_MEMBER), size_bytes=300)
         command = [str(get_launcher(CURRENT)), "submit", "--config", config_file, "--timeout-seconds", str(TIMEOUT_SECONDS)]
         if template.recipients:
-            command += ["--to", format_members(template.recipients)] + ([] if template.is_sealed else ["--unsealed"])
+            command += ["--to", template.recipient_list] + ([] if template.is_sealed else ["--unsealed"])
         keys = []
         is_killed = generator.random() < 0.3
         with Path("logs/submit.jsonl").open("w+") as output, Path("logs/submit.log").open("w+") as log:
@@ -174,7 +175,10 @@ class Payer:
                 self.abandon_payment(payment)
             elif behavior == "invalid":
                 has_unknown_recipient = payment.recipients and self.generator.random() < 0.5
-                payment = replace(payment, recipients=(99,)) if has_unknown_recipient else replace(payment, size_bytes=33_000)
+                if has_unknown_recipient:
+                    payment = replace(payment, recipients=(99,), recipient_list=self.generator.choice(["index:99", "member-99"]))
+                else:
+                    payment = replace(payment, size_bytes=33_000)
                 self.abandon_payment(replace(payment, is_valid=False))
             elif behavior == "expire":
                 deadline_millis = round(time.time() * 1000) + self.generator.choice([-500, 50, 150, 400, 3000])

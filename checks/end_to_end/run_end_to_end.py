@@ -24,7 +24,15 @@ from pathlib import Path
 from consortium import CURRENT, JOURNAL_MEMBERS, PARTIES, PORT_COUNT, PREVIOUS, REPOSITORY_ROOT, Consortium, get_launcher
 from event_record import Recorder, read_events, reduce_entry
 from fault_episodes import FaultInjector
-from operator_tasks import activate_protocol_version, approve_change, change_members, revoke_gateway, rotate_keys
+from operator_tasks import (
+    activate_protocol_version,
+    change_members,
+    check_name_is_refused,
+    leave_history_to_absent_member,
+    rename_party,
+    revoke_gateway,
+    rotate_keys,
+)
 from page_consumer import Consumer
 from payment_load import Payer, PaymentLoad
 from record_defects import list_undetected_defects
@@ -106,6 +114,7 @@ class Run:
         operator.join()
         self.wait_for_recovery()
         self.run_episode(partial(revoke_gateway, consortium, self.fork_generator()))
+        self.read_from_absent_member()
         self.load.is_finishing.set()
         for writer in writers:
             writer.join()
@@ -137,12 +146,39 @@ class Run:
         self.wait_for_recovery()
 
     def reconfigure_cluster(self, generator: random.Random, end_time: float) -> None:
-        """A refresh of the shares or a parameter, and later a change of the members."""
+        """A new name with a refresh of the shares or a parameter, and later a change of the members."""
         options = generator.choice(["", "--set snapshot_interval=7", "--set max_unit_bytes=131072"])
-        for change in (partial(approve_change, self.consortium, options), partial(change_members, self.consortium, generator)):
+        member = generator.choice(PARTIES)
+        for change in (
+            partial(rename_party, self.consortium, member, options),
+            partial(check_name_is_refused, self.consortium, f"member-{member}"),
+            partial(change_members, self.consortium, generator),
+        ):
             if not self.consortium.is_aborted.wait(generator.uniform(0, 0.5) * max(0, end_time - time.monotonic())):
                 with self.consortium.share_lock:
                     change()
+
+    def read_from_absent_member(self) -> None:
+        """Readers without a current epoch file get the first entries from the only archive, and no 410 while it is down."""
+        consortium, generator = self.consortium, self.fork_generator()
+        for validator in consortium.list_validators():
+            consortium.wait_until(f"{validator.name} is ready", validator.is_ready)
+        holder = consortium.get_validator(consortium.archivers[-1])
+        leave_history_to_absent_member(consortium, consortium.archivers[-1])
+        holder.stop_process("terminate")
+        # Member 0 reads from its observer.
+        consumers = [Consumer(consortium, member, stream, generator) for member in PARTIES[1:] for stream in ("inbox", "entries")]
+        for member in PARTIES[1:]:
+            reader = consortium.services[f"reader-{member}"]
+            reader.stop_process()
+            consortium.revert_epoch_file(reader.name, generator)
+            reader.start_process()
+            consortium.wait_until(f"{reader.name} is ready", reader.is_ready)
+        for consumer in 3 * consumers:
+            consumer.read_page(0, 1, False)
+        consortium.restart_service(holder)
+        for consumer in consumers:
+            consortium.wait_until(f"member={consumer.member} reads the start of stream={consumer.stream}", consumer.try_advance)
 
     def wait_for_recovery(self) -> None:
         """Without a fault, every service must get past the present."""

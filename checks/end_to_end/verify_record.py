@@ -341,6 +341,7 @@ class RecordChecker:
             "page_count": len(self.events["page"]),
             "faults": collections.Counter(fault["description"].split()[0] for fault in self.events["fault"]),
             "epochs": [event["epoch"] for event in self.events["epoch"]],
+            "epoch_file_loss_count": len(self.events["epoch_file_loss"]),
             "promotion_count": len(self.events["promotion"]),
             "rotation_count": len(self.events["rotation"]),
             "forkers": sorted({index for event in self.events["forkers"] for index in event["indexes"]}),

@@ -26,6 +26,7 @@ import org.nauset.client.sealing.RecipientNames;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.grpc.ErrorCode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -111,8 +112,7 @@ public final class SubmitCommand implements Callable<Integer> {
             }
             try (GatewayClaim claim = GatewayClaim.acquire(context, credentials, timeout)) {
                 GatewayStart start = GatewayStart.discover(context, credentials, timeout);
-                // An unknown name fails before any input is read.
-                resolveRecipients(context, credentials);
+                rejectUnknownRecipients(context, credentials);
                 // The discovery has fetched the current epoch, whose limit may be above that of the genesis.
                 PayloadReader input = new PayloadReader(
                         System.in,
@@ -130,6 +130,17 @@ public final class SubmitCommand implements Callable<Integer> {
                             instructionFactory);
                     return submitter.submitLines() ? ExitCode.OK : ExitCode.SOFTWARE;
                 }
+            }
+        }
+    }
+
+    /** Runs before any input is read. An outage is left to the first line, which waits for the whole timeout. */
+    private void rejectUnknownRecipients(ClientContext context, Credentials credentials) {
+        try {
+            resolveRecipients(context, credentials);
+        } catch (ClientException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
             }
         }
     }

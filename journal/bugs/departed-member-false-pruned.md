@@ -11,3 +11,5 @@
 **Tests.** `EpochBoundaryTest.prunesNoBlockThatARetiredValidatorOffers`.
 
 **Cost.** In the epoch after a removal, a true `PRUNED` of that kind comes up to 10 s later after a start.
+
+The first form of that test passed without the fix, because the download ended before it looked. It now delays the retired validator's replies.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -339,11 +340,18 @@ class EpochBoundaryTest {
         if (isStopped) {
             cluster.stopValidator(4);
         }
+        // For longer than the retired validator has to connect, and too briefly to discredit its claim.
+        AtomicBoolean isSlow = new AtomicBoolean(true);
+        cluster.dropDeliveries(
+                delivery -> isSlow.get() && delivery.recipient() == 4 && delivery.message() instanceof BlockRequest);
 
         cluster.replaceDisk(0);
+        cluster.runFor(10_700);
 
-        changes.waitForVoters(0);
         BlockArchive archive = cluster.getProcess(0).getArchive();
+        assertThat(archive.getStoredHeights().contains(1)).isFalse();
+        assertThat(isStopped || archive.getAbandonedHeights().isEmpty()).isTrue();
+        isSlow.set(false);
         cluster.waitUntil(
                 "the first block or its loss",
                 () -> archive.getStoredHeights().contains(1)

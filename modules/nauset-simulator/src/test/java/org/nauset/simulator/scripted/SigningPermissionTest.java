@@ -125,6 +125,29 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(round);
     }
 
+    /** The claimant may have signed the round that the quorum now needs, and have sent it only to the stopped validator. */
+    @Test
+    void returningInstanceSkipsTheRoundsThatAClaimantMayHaveSigned() {
+        cluster.limitRounds(0, 0);
+        cluster.dropDeliveries(
+                delivery -> delivery.message() instanceof RecoveryReply reply && reply.nonce() == CLAIM_NONCE);
+        cluster.runFor(500);
+        long lastRound = cluster.getValidator(0).getHighestSentRound();
+        sendClaim(0, cluster.getStatus(1).quorumRound() + 1);
+        cluster.runFor(200);
+        cluster.stopValidator(0);
+        cluster.runFor(8000);
+        cluster.stopValidator(1);
+
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+        cluster.runFor(15_000);
+
+        assertThat(cluster.getValidator(0).getHighestSentRound()).isEqualTo(lastRound);
+        cluster.startValidator(1);
+        cluster.waitUntil("a unit", () -> cluster.getValidator(0).getHighestSentRound() > lastRound);
+    }
+
     @Test
     void claimsOfProcessesThatNeverSignedStopNoIntactValidators() {
         long round = cluster.pauseRounds();

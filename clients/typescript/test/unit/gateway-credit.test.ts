@@ -319,3 +319,19 @@ test("leaves a validator that states LAGGING, also for its receipts", async (con
   cluster.validators[0]!.setFaults({ isWithholding: true });
   assert.ok(getMaxLatency(await offerLoad(cluster, gateway, 5, 1)) < 400);
 });
+
+const AVOIDANCE_ISSUE = "docs/known-issues.md: an overtaken validator gets no trial envelope before a refusal";
+
+test("refuses nothing while a validator that was late once is idle", { todo: AVOIDANCE_ISSUE }, async (context) => {
+  const { cluster, gateway, setSupply } = await openWarmGateway(context, 4);
+  const home = cluster.validators[0]!;
+  // Other links deliver later envelopes before the first one times out.
+  home.setFaults({ isFrozen: true });
+  await offerLoad(cluster, gateway, 50, 3);
+  home.setFaults({});
+  await cluster.clock.advanceTime(1_000);
+  // Each other link grants 20 instructions per second.
+  setSupply("OVERLOADED", 10_000);
+  home.credit.setSupply("STANDING");
+  assert.deepEqual(listStatuses(await offerLoad(cluster, gateway, 100, 4)), ["final"]);
+});

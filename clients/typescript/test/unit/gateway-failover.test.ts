@@ -232,3 +232,18 @@ test("adds up no claims of NOT_ENROLLED that validators have made one after anot
   }
   await submitSteadily(cluster, gateway, 1);
 });
+
+const BACKOFF_ISSUE = "docs/known-issues.md: every validator's reconnect delay grows to 8 s";
+
+test("finalizes within 3 s after outages of 25 s or more", { todo: BACKOFF_ISSUE }, async (context) => {
+  for (let outageMillis = 25_000; outageMillis <= 32_000; outageMillis += 1_000) {
+    const cluster = new FakeCluster(context);
+    const gateway = await cluster.openGateway();
+    await submitSteadily(cluster, gateway, 1);
+    cluster.setAllFaults({ isDown: true });
+    await cluster.clock.advanceTime(outageMillis);
+    cluster.setAllFaults({});
+    const latencyMillis = await submitSteadily(cluster, gateway, 1);
+    assert.ok(latencyMillis < 3_000, `latencyMillis=${latencyMillis} after outageMillis=${outageMillis}`);
+  }
+});

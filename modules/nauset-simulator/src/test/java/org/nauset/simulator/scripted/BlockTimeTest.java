@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -195,6 +196,24 @@ class BlockTimeTest {
         assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(20)))
                 .singleElement()
                 .matches(Entry::isExpiry);
+    }
+
+    /** A known issue: block time stays ahead after the clocks are corrected. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void correctedJumpOfAMajorityExpiresNoFutureDeadline() {
+        startCluster(4);
+        List.of(0, 1, 2).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
+        cluster.runFor(2000);
+        List.of(0, 1, 2).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(0));
+        cluster.runFor(20_000);
+
+        submitWithDeadline(0, getTrueMillis() + 60_000);
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(20)))
+                .extracting(Entry::isExpiry)
+                .as("isExpiry")
+                .containsExactly(false);
     }
 
     /** Three of seven clocks are more than f, and no majority. */

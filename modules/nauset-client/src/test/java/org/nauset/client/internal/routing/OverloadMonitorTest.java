@@ -2,17 +2,23 @@ package org.nauset.client.internal.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster orders 1,000 instructions per second, and no validator knows credit. Times are simulated. */
 class OverloadMonitorTest {
+    /** As in {@link ClusterTiming}. */
+    private static final int RECOVERY_MILLIS = 6000;
+
     private final OverloadMonitor monitor = new OverloadMonitor();
     private long nowMillis;
     private final Queue<Long> arrivalMillis = new ArrayDeque<>();
     private long refusedCount;
+    private long recoveryEndMillis;
 
     @Test
     void limitsALastingOverloadToThreeSecondsOfReceiptsAndRecovers() {
@@ -48,6 +54,23 @@ class OverloadMonitorTest {
         assertThat(computeLimit()).isLessThan(arrivalMillis.size());
     }
 
+    /** A known issue: the recovery counts as growth, although this backlog is constant from the end of the pause. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backlogOfAPauseCausesNoRefusalWhenTheRecoveryEnds() {
+        offerLoad(1, 5000);
+        for (long endMillis = nowMillis + 6000; nowMillis < endMillis; nowMillis++) {
+            arrivalMillis.add(nowMillis);
+        }
+        recoveryEndMillis = nowMillis + RECOVERY_MILLIS;
+        offerLoad(1, RECOVERY_MILLIS);
+        Preconditions.checkState(refusedCount == 0, "refusedCount=%s in the recovery; expected 0", refusedCount);
+
+        offerLoad(1, 1000);
+
+        assertThat(refusedCount).as("refusedCount").isZero();
+    }
+
     private void offerLoad(int countPerMillisecond, int durationMillis) {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis++) {
             if (!arrivalMillis.isEmpty()) {
@@ -65,7 +88,7 @@ class OverloadMonitorTest {
         monitor.reviewBacklog(
                 arrivalMillis.size(),
                 arrivalMillis.isEmpty() ? 0 : nowMillis - arrivalMillis.element(),
-                false,
+                nowMillis < recoveryEndMillis,
                 nowMillis);
         return monitor.computeInFlightLimit(nowMillis);
     }

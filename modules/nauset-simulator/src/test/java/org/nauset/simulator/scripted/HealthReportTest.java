@@ -1,0 +1,92 @@
+package org.nauset.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Preconditions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.metrics.MetricRegistry;
+import org.nauset.validator.api.ServiceStatus;
+import org.nauset.validator.monitoring.ConsensusMetrics;
+
+/** The metrics and the readiness of connected validators whose units reach no quorum. See docs/known-issues.md. */
+class HealthReportTest {
+    private static final int GC_DEPTH = 20;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(script -> script.gcDepth = GC_DEPTH);
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void quorumMarginIsNegativeWhileTwoOfFourDisksHang() {
+        blockTwoDisks();
+
+        assertThat(readGauge(0, "nauset_quorum_margin")).as("quorum_margin").isNegative();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void validatorWithAHungDiskHasStoppedSigningWhileOrderingPauses() {
+        blockTwoDisks();
+
+        assertThat(readGauge(3, "nauset_signing_stopped")).as("signing_stopped").isOne();
+    }
+
+    /** The output of validator 0 queues for a tenth of the elapsed time. Its input is not delayed. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void validatorBehindACongestedUplinkIsNotReady() {
+        cluster.waitForHeight(10);
+        for (int seconds = 1; seconds <= 30; seconds++) {
+            for (int peer = 1; peer < 4; peer++) {
+                cluster.simulation.getNetwork().setExtraDelayMicros(0, peer, 100_000L * seconds);
+            }
+            cluster.runFor(1000);
+            long lagRounds = cluster.getStatus(1).quorumRound()
+                    - cluster.getStatus(1).newestRounds().getFirst();
+            // No block has included such a unit for over 5 s.
+            if (lagRounds > GC_DEPTH + 120) {
+                assertThat(createServiceStatus(0).findReadinessError())
+                        .as("the readiness error at lagRounds=%d", lagRounds)
+                        .isNotNull();
+            }
+        }
+    }
+
+    /** No fsync of validators 2 and 3 completes, so ordering pauses. */
+    private void blockTwoDisks() {
+        cluster.waitForHeight(10);
+        List.of(2, 3)
+                .forEach(
+                        index -> cluster.getValidator(index).getDisk().getData().setExtraDelayMicros(1_000_000_000));
+        cluster.runFor(30_000);
+        long pauseMillis = cluster.getStatus(0).millisSinceCheckpoint();
+        Preconditions.checkState(pauseMillis > 25_000, "pauseMillis=%s; expected above 25000", pauseMillis);
+    }
+
+    private double readGauge(int validatorIndex, String name) {
+        try (MetricRegistry metrics = new MetricRegistry()) {
+            var _ = ConsensusMetrics.register(
+                    metrics, validatorIndex, () -> createServiceStatus(validatorIndex), _ -> true);
+            return metrics.formatMetrics()
+                    .lines()
+                    .filter(line -> line.startsWith(name + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(name.length() + 1)))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private ServiceStatus createServiceStatus(int validatorIndex) {
+        return new ServiceStatus(
+                cluster.getStatus(validatorIndex),
+                cluster.getProcess(validatorIndex).getEpochStatus(),
+                cluster.listRunningIndexes().stream()
+                        .filter(index -> index != validatorIndex)
+                        .toList(),
+                /* storedBytes= */ 0,
+                /* freeDiskBytes= */ Long.MAX_VALUE,
+                /* isDiskNearlyFull= */ false,
+                /* isDiskFull= */ false);
+    }
+}

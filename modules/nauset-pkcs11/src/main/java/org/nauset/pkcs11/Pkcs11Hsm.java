@@ -105,11 +105,13 @@ public final class Pkcs11Hsm implements Hsm {
 
     @Override
     public List<String> listWrappingKeyLabels(KeyUri.Token token) {
-        return SessionPool.getPool(token)
-                .runOperation(session -> Arrays.stream(session.findObjects(Template.selectAllWrappingKeys()))
-                        .boxed()
-                        .flatMap(key -> Stream.ofNullable(readLabel(session, key)))
-                        .toList());
+        SessionPool pool = SessionPool.getPool(token);
+        // Each operation has a timeout, and the token may hold any number of other applications' keys.
+        return Arrays.stream(
+                        pool.<long[]>runOperation(session -> session.findObjects(Template.selectAllWrappingKeys())))
+                .boxed()
+                .flatMap(key -> pool.runOperation(session -> Stream.ofNullable(readLabel(session, key))))
+                .toList();
     }
 
     @Override
@@ -121,12 +123,13 @@ public final class Pkcs11Hsm implements Hsm {
         });
     }
 
-    /** Returns null for a long label, which another application has chosen. */
+    /** Returns null for a long label, which another application has chosen, and for a key that is gone. */
     private static @Nullable String readLabel(Session session, long object) {
         try {
             return new String(session.readAttribute(object, Attribute.LABEL), StandardCharsets.UTF_8);
         } catch (Pkcs11Exception exception) {
-            if (exception.getCode() == Pkcs11Exception.BUFFER_TOO_SMALL) {
+            if (exception.getCode() == Pkcs11Exception.BUFFER_TOO_SMALL
+                    || exception.getCode() == Pkcs11Exception.OBJECT_HANDLE_INVALID) {
                 return null;
             }
             throw exception;

@@ -54,7 +54,7 @@ record InboxReply(
                 error == null && slices.size() < maxSliceCount && !inbox.isBeyondEnd(newest, ordinal); ) {
             InboxSlice slice = inbox.findSlice(newest, ordinal);
             if (slice == null) {
-                error = inbox.findPrunedError(ordinal);
+                error = inbox.findPrunedError(newest, ordinal);
                 error = error != null ? error : inbox.createMissError(ordinal);
             } else {
                 slices.add(slice);

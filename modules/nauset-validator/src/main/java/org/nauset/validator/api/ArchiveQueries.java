@@ -60,7 +60,7 @@ final class ArchiveQueries {
         boolean hadLaterBlocks = hasBlocksAfter(context, removal);
         long position = context.archive().findPositionByOrdinal(readerId, reader.nextOrdinal() - 1);
         if (position == BlockArchive.NOT_FOUND) {
-            RefusalException.throwIfPresent(inbox.findPrunedError(Long.MAX_VALUE));
+            RefusalException.throwIfPresent(inbox.findPrunedError(/* newest= */ null, Long.MAX_VALUE));
             if (!hadLaterBlocks || !hasBlocksAfter(context, removal)) {
                 throw new RefusalException(
                         ArchiveMiss.createMissingError(context.archive(), "the reader's revocation"));

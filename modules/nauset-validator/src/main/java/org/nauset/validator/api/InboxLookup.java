@@ -50,9 +50,12 @@ public record InboxLookup(
     }
 
     /** Returns null unless retention has deleted the ordinal. */
-    public @Nullable ApiError findPrunedError(long ordinal) {
+    public @Nullable ApiError findPrunedError(@Nullable CertifiedBlock newest, long ordinal) {
         if (removalHeader != null && removalHeader.height() < archive.getFirstRetainedHeight()) {
+            // The block newest may be the last one with the inbox, and outlast its stored copy.
+            InboxProof proof = newest == null ? null : findHead(newest);
             return ArchiveMiss.createPrunedError(archive).toBuilder()
+                    .setFirstRetainedOrdinal(proof == null ? 0 : proof.head().endOrdinal())
                     .setMessage("retention has deleted the whole inbox of the removed memberIndex=" + memberIndex)
                     .build();
         }

@@ -77,7 +77,7 @@ final class InboxStream extends ReaderStream<InboxChunk> {
         }
         InboxSlice slice = inbox.findSlice(newest, nextOrdinal);
         if (slice == null) {
-            RefusalException.throwIfPresent(inbox.findPrunedError(nextOrdinal));
+            RefusalException.throwIfPresent(inbox.findPrunedError(newest, nextOrdinal));
             handleMiss(() -> inbox.createMissError(nextOrdinal));
         }
         return slice;

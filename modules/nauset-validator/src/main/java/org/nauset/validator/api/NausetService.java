@@ -209,7 +209,8 @@ final class NausetService extends NausetGrpc.NausetImplBase {
             CertifiedBlock block = feed.readNewestBlock();
             InboxProof proof = block == null ? null : inbox.findHead(block);
             if (proof == null) {
-                RefusalException.throwIfPresent(isRemoved ? inbox.findPrunedError(Long.MAX_VALUE) : null);
+                RefusalException.throwIfPresent(
+                        isRemoved ? inbox.findPrunedError(/* newest= */ null, Long.MAX_VALUE) : null);
                 throw new RefusalException(ArchiveMiss.createMissingError(
                         context.archive(), "a head of the inbox of memberIndex=" + inbox.memberIndex()));
             }

@@ -245,6 +245,16 @@ final class InboxStreamTest {
     }
 
     @Test
+    void namesTheEndOfADeletedInboxWhoseLastBlockIsTheNewest() {
+        CertifiedBlock last = appendBlock(3, 1);
+        fixture.ledger.deleteBlocksBelow(appendBlock(1, 0));
+
+        ApiError error = new InboxLookup(fixture.ledger, 1, last.getHeader()).findPrunedError(last, 0);
+
+        assertThat(error.getFirstRetainedOrdinal()).isEqualTo(3);
+    }
+
+    @Test
     void doesNotEndTheInboxOfARemovedMemberBeforeTheRevocationIsIndexed() throws Exception {
         TestCaller reader = enrolReader(1, 0);
         appendBlock(3, 1);

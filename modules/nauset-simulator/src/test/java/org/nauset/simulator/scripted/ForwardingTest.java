@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
@@ -130,6 +131,18 @@ class ForwardingTest {
 
         assertLatency(cluster, 1500);
         assertThat(cluster.getStatus(0).forwarding().proxiedBytes()).isPositive();
+    }
+
+    /** A known issue: the flood takes the proxies' capacity from the busy member. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void forwardedFloodDelaysNoBusyMember() {
+        ScriptedCluster cluster =
+                createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, FaultAction.ABUSE_FORWARDING));
+
+        runLoad(cluster, 8000, List.of(0), /* isMeasured= */ true);
+
+        assertLatency(cluster, 3000);
     }
 
     @Test

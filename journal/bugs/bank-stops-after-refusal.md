@@ -1,6 +1,6 @@
 # One refused payment stopped the example bank
 
-**Found by** an independent test; the other rows by testers' reading.
+**Found by** an independent test; the other rows by reading.
 
 | How it showed | Fix |
 |---|---|

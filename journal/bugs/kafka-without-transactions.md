@@ -9,7 +9,7 @@
 | One payment of 800,000 bytes stopped the task for good | Its Base64 form exceeds Kafka's default limits | The documented configuration gives the producer and the topic a limit of 2 MiB, and the connector refuses a lower override |
 
 The transaction context is the only sign of transactions in Kafka's task API, and the worker reads the boundary from the connector's own configuration, so the connector cannot set it by itself.
-The first fix required the producer override, which a tester found to exclude workers that permit none. The connector cannot read such a worker's limit, or that of a topic which someone else has created; the task then fails with Kafka's error, and skips nothing.
+The first fix required the producer override, which an independent test found to exclude workers that permit none. The connector cannot read such a worker's limit, or that of a topic which someone else has created; the task then fails with Kafka's error, and skips nothing.
 
 **Tests.** `NausetSourceConnectorTest`, and on real processes `run_worker_without_transactions` in `checks/reader/kafka_exactly_once.py`.
 

@@ -1,6 +1,6 @@
 # A liar could hold a TypeScript reader's catch-up at 1.25 times real time
 
-**Found by** an independent tester's reading, and then shown in virtual time.
+**Found by** reading during an independent test, and then shown in virtual time.
 
 **How it showed.** A source that sent one second of block time per 0.6 s was never replaced, although others could have sent the backlog at once. At the limit, an hour's backlog would take four hours.
 

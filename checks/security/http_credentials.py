@@ -110,7 +110,7 @@ def check_invalid_replacements(service: Service) -> None:
     service.replace_file("token", "secret but short")
     service.replace_file("ca.pem", "")
     service.install_files("chain.pem", "new-server.pem")
-    for cause in ("token: expected lines of at least 32", "ca.pem: expected PEM certificates", "key.pem fails a handshake"):
+    for cause in ("token: expected lines of at least 32", "certificates: the file has none", "key.pem fails a handshake"):
         service.wait_for_log(cause)
     service.replace_file("token", NEW_TOKEN, 0o644)
     service.replace_file("ca.pem", (service.certificate_directory / "new-ca.pem").read_text()[:200])
@@ -123,6 +123,9 @@ def check_revocation(service: Service) -> None:
         assert service.send_request(connection, OLD_TOKEN) == 200
         service.install_files("ca.pem", "revoked.pem", "old-ca.pem")
         wait_until("the revoked certificate is refused", lambda: service.send_request(connection, OLD_TOKEN) == 401)
+    issuer, revocations = ((service.certificate_directory / name).read_text() for name in ("old-ca.pem", "revoked.pem"))
+    service.replace_file("ca.pem", issuer + revocations[:100])
+    service.wait_for_log("a revocation list is incomplete")
     assert service.fetch_status("revoked-caller", OLD_TOKEN) == NO_RESPONSE
     assert service.fetch_status("old-caller", OLD_TOKEN) == 200
 

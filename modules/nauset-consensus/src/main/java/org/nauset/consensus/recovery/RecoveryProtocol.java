@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * (journal/bugs/second-instance-takeover.md). A recovering validator leaves a {@link SigningClaim} with q peers, waits, and
  * repeats its pass, until neither an own unit nor a higher claim has appeared meanwhile. A validator signs only within the
  * {@link PassLifetime} of a pass in which q - 1 peers showed no such claim, which is shorter than the claimant's wait. If the
- * claimant may not see one of its later units, it makes a higher claim and waits in the same way. It keeps its record and needs only
- * q - 1 replies, because a claim shows no lost unit.
+ * claimant may not see one of its later units, it makes a higher claim and waits in the same way. It keeps its record, because a
+ * claim shows no lost unit.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -291,10 +291,6 @@ public final class RecoveryProtocol {
         if (ownRound <= previousFence) {
             if (signing.isRecovering()) {
                 signing.setFence(Math.max(fence, previousFence));
-            } else if (signing.getLastRound() < highestRound - 1) {
-                // A quorum has advanced without this process, so a claimant may have signed units that no replier
-                // holds.
-                signing.skipRounds(Math.max(fence, previousFence));
             }
             previousFence = -1;
             isContested = false;

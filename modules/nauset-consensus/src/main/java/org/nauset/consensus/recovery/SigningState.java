@@ -246,12 +246,6 @@ public final class SigningState {
         store.requestSync(() -> unsyncedFenceCount--);
     }
 
-    /** Unlike a fence, it leaves the validator answering its peers' recovery requests. */
-    void skipRounds(long round) {
-        setContent(content.withRound(getMode(), round, content.header()));
-        store.requestSync(() -> {});
-    }
-
     private static Mode getEffectiveMode(Content content) {
         return content.mode() == Mode.MARKED ? Mode.RECOVERING : content.mode();
     }

@@ -11,7 +11,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -109,8 +108,16 @@ final class ClientAuthorities implements X509TrustManager {
             for (Matcher match = REVOCATION_LIST.matcher(text); match.find(); ) {
                 revocationLists.add(parser.generateCRL(ServerCertificate.openText(match.group())));
             }
-            Collection<? extends Certificate> certificates = parser.generateCertificates(
-                    ServerCertificate.openText(REVOCATION_LIST.matcher(text).replaceAll("")));
+            String certificateText = REVOCATION_LIST.matcher(text).replaceAll("");
+            if (certificateText.contains("X509 CRL")) {
+                throw new CertificateException("a revocation list is incomplete");
+            }
+            // A caller need not send an issuer that the file has.
+            List<? extends Certificate> certificates =
+                    parser.generateCertificates(ServerCertificate.openText(certificateText)).stream()
+                            .filter(certificate ->
+                                    revocationLists.stream().noneMatch(list -> list.isRevoked(certificate)))
+                            .toList();
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file has none");
             }

@@ -1,0 +1,16 @@
+# Two seeds in which a gateway stalls (open)
+
+**Found by** the simulator: 2 of the 4,000 seeds from 7200001 at `285a7435`. Both have failing remote validator keys, as a tenth of all seeds do, so they may be the [stall that was seen once](../hsm.md) with such keys.
+Both end with exactly q validators, which keep ordering. No safety invariant failed.
+
+| Seed | Invariant | What is known |
+|---|---|---|
+| 7201651 | `progress_gateway` | After a power loss of all four validators, one gateway with 13 open instructions and three links awaits credit for 23 s, and sends nothing. The others continue |
+| 7200975 | `durable_progress` | A revoked durable gateway resends its `open_session` to three validators for three minutes, gets `REVOKED` each time, and stays `RECOVERING` |
+
+**Excluded.** Both still fail without the backoff per validator. The second also fails without the members' debt. The first then passes, but that rule refused envelopes only before the power loss, which erases every debt, so its
+absence may only change the run.
+
+**Not examined.** A remote-key unit that is dropped takes its nonces with it (`NonceQueue.takenUnit`), so those freshness requests get no proof. Whether release 0.4.0 has either stall is unknown, because its seeds lack these faults.
+
+**Test.** `SeededRunTest.gatewayContinuesAfterAPowerLossOfValidatorsWithRemoteKeys` is expected to fail. It is tied to the seed, so script the cause first.

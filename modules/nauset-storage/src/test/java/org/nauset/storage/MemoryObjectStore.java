@@ -40,6 +40,9 @@ final class MemoryObjectStore implements ObjectStore {
     /** The share of the reads that fails at random. */
     double readErrorRate;
 
+    /** A larger reply times out. */
+    int maxReplyBytes = Integer.MAX_VALUE;
+
     private final Random random = new Random(1);
 
     boolean isWriteOnce;
@@ -75,6 +78,9 @@ final class MemoryObjectStore implements ObjectStore {
         byte[] content = Bytes.wrap(object)
                 .slice(start, Math.min(length, object.length - start))
                 .toByteArray();
+        if (content.length > maxReplyBytes) {
+            throw new IOException("timeout");
+        }
         if (fault == Fault.FLIPS_READS && content.length > 0) {
             content[content.length / 2] ^= 1;
         }

@@ -55,7 +55,15 @@ public final class ConfirmingStore implements ObjectStore {
                     unreadableRanges.put(range, true);
                     throw new ObjectDamageException(key, "is unreadable: " + exception.getMessage());
                 }
-                if (readReference(key, referenceFailureCount, length)) {
+                int referenceBytes = readReference(key, referenceFailureCount, length);
+                // A slow store delivers a small reference, and as many bytes of an intact object.
+                if (confirmationCount == CONFIRMATION_COUNT - 1
+                        && referenceBytes > 0
+                        && referenceBytes < length
+                        && tryReadRange(key, offset, referenceBytes) > 0) {
+                    throw new ObjectReadException(key, exception);
+                }
+                if (referenceBytes > 0) {
                     confirmationCount++;
                 } else if (++referenceFailureCount < MAX_REFERENCE_FAILURE_COUNT) {
                     confirmationCount = 0;
@@ -77,17 +85,19 @@ public final class ConfirmingStore implements ObjectStore {
         return store.listNames(prefix);
     }
 
-    private boolean readReference(String failedKey, int referenceIndex, int length) {
+    /** Returns the number of bytes read, or 0 after a failure. */
+    private int readReference(String failedKey, int referenceIndex, int length) {
         List<String> keys = referenceKeys.get().stream()
                 .filter(key -> !key.equals(failedKey))
                 .toList();
+        return keys.isEmpty() ? 0 : tryReadRange(keys.get(referenceIndex % keys.size()), 0, length);
+    }
+
+    private int tryReadRange(String key, long offset, int length) {
         try {
-            return !keys.isEmpty()
-                    && store.readRange(keys.get(referenceIndex % keys.size()), 0, length)
-                                    .getLength()
-                            > 0;
-        } catch (IOException referenceFailure) {
-            return false;
+            return store.readRange(key, offset, length).getLength();
+        } catch (IOException failure) {
+            return 0;
         }
     }
 }

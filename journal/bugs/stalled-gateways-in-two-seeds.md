@@ -1,4 +1,4 @@
-# Two seeds in which a gateway stalls (open)
+# Two seeds in which a gateway stalls (one fixed, one open)
 
 **Found by** the simulator: 2 of the 4,000 seeds from 7200001 at `285a7435`. Both have failing remote validator keys, as a tenth of all seeds do, so they may be the [stall that was seen once](../hsm.md) with such keys.
 Both end with exactly q validators, which keep ordering. No safety invariant failed.
@@ -13,4 +13,9 @@ absence may only change the run.
 
 **Not examined.** A remote-key unit that is dropped takes its nonces with it (`NonceQueue.takenUnit`), so those freshness requests get no proof. Whether release 0.4.0 has either stall is unknown, because its seeds lack these faults.
 
-**Test.** `SeededRunTest.gatewayContinuesAfterAPowerLossOfValidatorsWithRemoteKeys` is expected to fail. It is tied to the seed, so script the cause first.
+**Cause of 7201651, and of seed 289 at `73dc702a`.** A validator that loses power forgets an open credit request without closing the link. A gateway with an open request on every link sent no further packet, so
+nothing revealed the dead connections.
+
+**Fix.** `LinkCredit` repeats an open request after 10 s. Both seeds pass. Whether the TypeScript client has the same stall was not examined. Seed 7200975 remains open, without a test.
+
+**Test.** `SeededRunTest.gatewayContinuesAfterAPowerLossOfValidatorsWithRemoteKeys` is tied to its seed; a scripted test is still missing.

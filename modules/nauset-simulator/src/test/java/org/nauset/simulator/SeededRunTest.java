@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -116,9 +115,7 @@ class SeededRunTest {
         runSeeds(9_026_027, 9_026_027, WITH_FAULTS);
     }
 
-    /** A known issue (journal/bugs/stalled-gateways-in-two-seeds.md). A changed random sequence can make it pass without a fix. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void gatewayContinuesAfterAPowerLossOfValidatorsWithRemoteKeys() {
         runSeeds(7_201_651, 7_201_651, WITH_FAULTS);
     }

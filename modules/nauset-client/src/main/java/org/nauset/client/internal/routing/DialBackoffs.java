@@ -16,17 +16,15 @@ final class DialBackoffs {
 
     private final Map<Integer, Failure> failures = new HashMap<>();
 
-    /** The delay for a link that envelopes wait for doubles from minDemandMillis to maxDemandMillis. That of a standby includes jitterMillis. */
-    void recordFailure(
-            int validatorIndex, long minDemandMillis, long maxDemandMillis, long jitterMillis, long nowMillis) {
+    /** The delay for a link that envelopes wait for doubles from minDemandMillis to maxDemandMillis. */
+    void recordFailure(int validatorIndex, long minDemandMillis, long maxDemandMillis, long nowMillis) {
         Failure previous = failures.get(validatorIndex);
         int attemptIndex = previous == null || nowMillis - previous.demandMillis() > EXPIRY_MILLIS
                 ? 0
                 : previous.attemptIndex() + 1;
         // Without jitter, so that it never outlasts the pool's own backoff during an outage.
         long demandMillis = Math.min(maxDemandMillis, minDemandMillis << Math.min(attemptIndex, Short.SIZE));
-        long standbyMillis =
-                Math.min(MAX_STANDBY_MILLIS, MIN_STANDBY_MILLIS << Math.min(attemptIndex, Short.SIZE)) + jitterMillis;
+        long standbyMillis = Math.min(MAX_STANDBY_MILLIS, MIN_STANDBY_MILLIS << Math.min(attemptIndex, Short.SIZE));
         failures.put(validatorIndex, new Failure(attemptIndex, nowMillis + demandMillis, nowMillis + standbyMillis));
     }
 

@@ -8,6 +8,9 @@ import org.nauset.protocol.grpc.GatewayStatus;
 
 /** What one link may send, as its validator has stated it. Without a statement there is no limit, as in release 0.3.0. */
 final class LinkCredit {
+    /** A validator that has lost power forgets an open request without closing the link, which only a further packet reveals. */
+    private static final long REQUEST_REPETITION_MILLIS = 10_000;
+
     /** True if, in this step, only the lack of credit has kept an envelope off the link. */
     boolean isNeeded;
 
@@ -118,7 +121,8 @@ final class LinkCredit {
     }
 
     boolean mayRequest(long nowMillis) {
-        return nowMillis >= retryMillis && (isRequestDue || !hasOpenRequest);
+        return nowMillis >= retryMillis
+                && (isRequestDue || !hasOpenRequest || nowMillis - requestMillis >= REQUEST_REPETITION_MILLIS);
     }
 
     void requestCredit(CreditRequest request, long nowMillis) {

@@ -291,8 +291,7 @@ final class LinkPool {
         long maxDelayMillis = MAX_RECONNECT_MILLIS / (attemptIndex < FAST_RECONNECT_COUNT ? maxHandshakeCount : 1);
         nextConnectMillis =
                 nowMillis + Backoff.drawDelay(MIN_RECONNECT_MILLIS, attemptIndex, maxDelayMillis, ports.getRandom());
-        backoffs.recordFailure(
-                link.validatorIndex, MIN_RECONNECT_MILLIS, maxDelayMillis, nextConnectMillis - nowMillis, nowMillis);
+        backoffs.recordFailure(link.validatorIndex, MIN_RECONNECT_MILLIS, maxDelayMillis, nowMillis);
         postponeMaintenance(nowMillis);
         if (link.validatorIndex == homeIndex) {
             nextHomeMillis = nowMillis + drawReplacementDelay(homeFailureCount++);

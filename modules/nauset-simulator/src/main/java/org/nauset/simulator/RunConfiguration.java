@@ -51,7 +51,7 @@ record RunConfiguration(
         ProtocolParameters parameters = drawParameters(validatorCount, changeCount > 0, random);
         return new RunConfiguration(
                 isNative ? SignatureSuite.NATIVE : SignatureSuite.FAST,
-                ProtocolRules.NEWEST_VERSION - (changeCount > 0 && random.drawBoolean(0.5) ? 1 : 0),
+                changeCount > 0 && random.drawBoolean(0.5) ? selectEarlierVersion(seed) : ProtocolRules.NEWEST_VERSION,
                 validatorCount,
                 changeCount,
                 changeCount > 0 ? random.drawOneOf(0, 1, 3) : 0,
@@ -66,6 +66,11 @@ record RunConfiguration(
                 random.drawElement(List.of(0.0, 0.0, 0.3, 1.0)),
                 seed % BUCKET_SEED_INTERVAL == BUCKET_SEED_INTERVAL / 2 ? random.drawElement(List.of(0.4, 1.0)) : 0,
                 random.drawBoolean(0.3));
+    }
+
+    /** The previous release's version for two seeds of three. */
+    private static int selectEarlierVersion(long seed) {
+        return seed % 3 == 0 ? ProtocolRules.OLDEST_VOTING_VERSION : ProtocolRules.NEWEST_VERSION - 1;
     }
 
     private static ProtocolParameters drawParameters(int validatorCount, boolean hasChanges, SeededRandom random) {

@@ -108,6 +108,9 @@ final class TimedRun {
     @Option(names = "--round-interval-ms", description = "Default: the production default.")
     private @Nullable Long roundIntervalMillis;
 
+    @Option(names = "--protocol-version", description = "Default: ${DEFAULT-VALUE}.")
+    private int protocolVersion = ProtocolRules.NEWEST_VERSION;
+
     @Option(names = "--fixed-votes", description = "Default: the genesis default.")
     private @Nullable String fixedVotes;
 
@@ -120,7 +123,7 @@ final class TimedRun {
         CostMeter meter = hosts.createMeter();
         ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
                 SignatureSuite.FAST,
-                ProtocolRules.NEWEST_VERSION,
+                protocolVersion,
                 createParameters(validatorCount),
                 validatorCount,
                 validatorCount,

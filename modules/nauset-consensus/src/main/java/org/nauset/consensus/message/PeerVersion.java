@@ -12,10 +12,12 @@ public enum PeerVersion {
     /** Release 0.3.0. */
     V3(3),
     /** Release 0.4.0. */
-    V4(4);
+    V4(4),
+    /** Release 0.5.0. */
+    V5(5);
 
     public static final PeerVersion OLDEST = V3;
-    public static final PeerVersion NEWEST = V4;
+    public static final PeerVersion NEWEST = V5;
 
     private final int newestProtocolVersion;
 

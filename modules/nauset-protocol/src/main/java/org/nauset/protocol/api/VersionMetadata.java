@@ -15,10 +15,10 @@ public final class VersionMetadata {
         metadata.put(KEY, Integer.toString(ProtocolRules.NEWEST_VERSION));
     }
 
-    /** True if the version is below this release's, malformed or absent. */
+    /** True if the version is below {@link ProtocolRules#REQUIRED_CLIENT_VERSION}, malformed or absent. */
     public static boolean isOutdated(Metadata metadata) {
         String text = metadata.get(KEY);
         Integer version = text == null ? null : Ints.tryParse(text);
-        return version == null || version < ProtocolRules.NEWEST_VERSION;
+        return version == null || version < ProtocolRules.REQUIRED_CLIENT_VERSION;
     }
 }

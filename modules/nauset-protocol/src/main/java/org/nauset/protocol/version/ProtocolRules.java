@@ -10,12 +10,16 @@ public record ProtocolRules(int version) {
     public static final int DEADLINE_VERSION = 2;
     public static final int TAG_VERSION = 3;
     public static final int SESSION_VERSION = 4;
+    public static final int STAGING_VERSION = 5;
 
     /** The lowest version in which this release creates and signs anything. It reads the data of every version. */
     public static final int OLDEST_VOTING_VERSION = 3;
 
     /** The highest version that this release can run, and the one in which a new cluster starts. */
-    public static final int NEWEST_VERSION = 4;
+    public static final int NEWEST_VERSION = 5;
+
+    /** The lowest version that a client must implement to work in {@link #NEWEST_VERSION}. */
+    public static final int REQUIRED_CLIENT_VERSION = SESSION_VERSION;
 
     /** What the operators of a cluster below {@link #OLDEST_VOTING_VERSION} must do. */
     public static final String UPGRADE_STEP = "run release 0.3.0 and activate protocol version 3 first";
@@ -75,5 +79,10 @@ public record ProtocolRules(int version) {
     /** Validators grant byte credit to gateways. */
     public boolean grantsCredit() {
         return version >= SESSION_VERSION;
+    }
+
+    /** A creator sends a payload ahead of its unit, and includes it once a quorum holds it. */
+    public boolean hasStagedPayloads() {
+        return version >= STAGING_VERSION;
     }
 }

@@ -1,12 +1,14 @@
 package org.nauset.simulator.fault;
 
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.stream.IntStream;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.SimulatedCluster;
 import org.nauset.simulator.engine.SimulationContext;
 
-/** While the protocol version permits it, validators begin with the previous release's peer version, and leave it at random times. */
+/** While the protocol version permits it, validators begin with an earlier release's peer version, and leave it at random times. */
 final class RollingUpgrade {
     private final SimulatedCluster cluster;
     private final BitSet outdatedValidators = new BitSet();
@@ -18,8 +20,12 @@ final class RollingUpgrade {
     /** Call at time 0. */
     static RollingUpgrade scheduleUpgrades(SimulatedCluster cluster, long periodMicros) {
         RollingUpgrade upgrade = new RollingUpgrade(cluster);
-        if (PeerVersion.OLDEST.lacksRules(
-                cluster.getLedger().getChanges().getCommittee().getRules())) {
+        ProtocolRules rules = cluster.getLedger().getChanges().getCommittee().getRules();
+        PeerVersion firstVersion = EnumSet.range(PeerVersion.OLDEST, PeerVersion.NEWEST).stream()
+                .filter(version -> !version.lacksRules(rules))
+                .findFirst()
+                .orElseThrow();
+        if (firstVersion == PeerVersion.NEWEST) {
             return upgrade;
         }
         SimulationContext context = cluster.getContext();
@@ -27,7 +33,7 @@ final class RollingUpgrade {
                 .filter(_ -> context.random().nextBoolean())
                 .forEach(index -> {
                     upgrade.outdatedValidators.set(index);
-                    cluster.getNetwork().setPeerVersion(index, PeerVersion.OLDEST);
+                    cluster.getNetwork().setPeerVersion(index, firstVersion);
                     context.scheduler()
                             .scheduleAt(context.random().nextLong(periodMicros), () -> upgrade.upgradeValidator(index));
                 });

@@ -47,7 +47,7 @@ final class ClusterScript {
 
     /** Lets the test call {@link ScriptedChanges#activateNewestVersion}. */
     void startInPreviousVersion() {
-        protocolVersion = ProtocolRules.NEWEST_VERSION - 1;
+        protocolVersion = ProtocolRules.OLDEST_VOTING_VERSION;
     }
 
     /** Every validator treats every unit as light, as it does when all creators are equally busy. */

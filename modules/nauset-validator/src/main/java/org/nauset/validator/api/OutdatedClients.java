@@ -14,7 +14,7 @@ import org.nauset.validator.api.fairness.Account;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The enrolled keys whose programs lack the newest protocol version, and have an open or a recent call. Thread-safe. */
+/** The enrolled keys whose programs lack the required protocol version, and have an open or a recent call. Thread-safe. */
 public final class OutdatedClients {
     /** Covers a program that runs once a day, such as an export. */
     static final Duration RETENTION = Duration.ofHours(25);
@@ -54,7 +54,7 @@ public final class OutdatedClients {
                     "clientId={} of memberIndex={} lacks protocol_version={}; upgrade it before that version is activated",
                     client.keyId(),
                     client.memberIndex(),
-                    ProtocolRules.NEWEST_VERSION);
+                    ProtocolRules.REQUIRED_CLIENT_VERSION);
         }
     }
 

@@ -169,6 +169,7 @@ These record results, and decide nothing that a later entry could replace. The r
 |---|---|
 | [host-runs-0.4.0](host-runs-0.4.0.md) | Release 0.4.0 on 64 hosts |
 | [where-the-time-goes](where-the-time-goes.md) | Release 0.4.0 on 64 hosts: its phases, its limit, and five causes of late receipts |
+| [separate-payloads](separate-payloads.md) | The cost of availability certificates on 64 hosts, and silent censors |
 | [component-measurements](component-measurements.md) | The HSM, the observer, object storage, the ceremony and the deployment files |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Figures that the manual once had |
 | [performance-0.1.0](performance-0.1.0.md) | The figures of release 0.1.0 |

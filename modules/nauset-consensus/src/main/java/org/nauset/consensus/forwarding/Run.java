@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
@@ -25,7 +26,12 @@ final class Run {
     /** The failed attempt that preceded this one, if any. */
     final FailedAttempts.@Nullable Attempt previousAttempt;
 
-    private final List<Envelope> parts = new ArrayList<>();
+    /** The list by which the queue knows this run once it is forwarded. */
+    final List<Envelope> parts = new ArrayList<>();
+
+    /** Of the first parts, as far as they are settled. */
+    final List<EnvelopeOutcome> outcomes = new ArrayList<>();
+
     private int sizeBytes;
     private int instructionCount;
 

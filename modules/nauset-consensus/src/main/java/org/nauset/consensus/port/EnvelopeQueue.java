@@ -8,7 +8,7 @@ import org.nauset.protocol.unit.Unit;
 
 /**
  * The verified envelopes that this validator has accepted, called on the consensus thread. Each list that
- * takeEnvelopes returns is later passed, as the same object, to exactly one of the other two methods.
+ * takeEnvelopes returns is later passed, as the same object, to exactly one of splitEnvelopes, requeueEnvelopes and completeEnvelopes.
  */
 public interface EnvelopeQueue {
     boolean isEmpty();
@@ -26,6 +26,13 @@ public interface EnvelopeQueue {
      * It omits those that ancestry already holds. Each is validly signed and in the right format for the current epoch.
      */
     List<Envelope> takeEnvelopes(UnitAncestry ancestry);
+
+    /**
+     * Replaces a list from takeEnvelopes with parts, each of which is later requeued or completed by itself.
+     *
+     * @param parts together they hold each element of envelopes once. The first stays in the own unit, and only it may be empty.
+     */
+    void splitEnvelopes(List<Envelope> envelopes, List<List<Envelope>> parts);
 
     /** Their unit can no longer be ordered, or its block has omitted them, so they are queued again. */
     void requeueEnvelopes(List<Envelope> envelopes);

@@ -35,6 +35,11 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
+    public void splitEnvelopes(List<Envelope> envelopes, List<List<Envelope>> parts) {
+        queue.splitEnvelopes(envelopes, parts);
+    }
+
+    @Override
     public void requeueEnvelopes(List<Envelope> envelopes) {
         queue.requeueEnvelopes(envelopes);
     }

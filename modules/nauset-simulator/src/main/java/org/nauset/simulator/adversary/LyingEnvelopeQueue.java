@@ -31,6 +31,9 @@ final class LyingEnvelopeQueue extends ForwardingEnvelopeQueue {
     }
 
     @Override
+    public void splitEnvelopes(List<Envelope> envelopes, List<List<Envelope>> parts) {}
+
+    @Override
     public void requeueEnvelopes(List<Envelope> envelopes) {}
 
     @Override

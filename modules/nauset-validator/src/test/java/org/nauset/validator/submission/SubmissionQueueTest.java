@@ -220,6 +220,21 @@ final class SubmissionQueueTest {
     }
 
     @Test
+    void requeuesOnlyOnePartOfASplitList() {
+        submitEnvelopes(0, 3);
+        List<Envelope> taken = queue.takeEnvelopes(ancestry);
+        List<Envelope> kept = List.of(taken.get(0), taken.get(2));
+        List<Envelope> forwarded = List.of(taken.get(1));
+
+        queue.splitEnvelopes(taken, List.of(kept, forwarded));
+        queue.requeueEnvelopes(forwarded);
+        queue.completeEnvelopes(kept, List.of(EnvelopeOutcome.FINAL, EnvelopeOutcome.FINAL));
+
+        assertThat(queue.takeEnvelopes(ancestry)).isEqualTo(forwarded);
+        assertThat(queue.getStatistics().completedCount()).isEqualTo(2);
+    }
+
+    @Test
     void fillsUnitsWithinEveryGenesisLimit() {
         Random random = new Random(2);
         int acceptedCount = 0;

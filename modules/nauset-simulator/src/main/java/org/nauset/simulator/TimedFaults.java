@@ -50,6 +50,9 @@ final class TimedFaults {
     @Option(names = "--shares-recipients", description = "Sets shares_recipients for each --lie.")
     private boolean sharesRecipients;
 
+    @Option(names = "--unit-bytes", description = "The unit_bytes of FLOOD_FULL_UNITS. Default: the unit limit.")
+    private int unitBytes;
+
     @Option(
             names = "--lies-from",
             paramLabel = "FILE",
@@ -127,7 +130,8 @@ final class TimedFaults {
                         lyingActions.get(actionIndex),
                         performers,
                         CONFLICTING_UNIT_COUNT)
-                .withRecipients(recipientCount, sharesRecipients);
+                .withRecipients(recipientCount, sharesRecipients)
+                .withUnitBytes(unitBytes);
     }
 
     private List<SimulatedValidator> selectValidators(SimulatedCluster cluster, Network network, int count) {

@@ -1,6 +1,8 @@
 package org.nauset.simulator;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nauset.simulator.cluster.ProcessTiming;
 import org.nauset.simulator.cluster.SimulatedCluster;
@@ -45,8 +47,13 @@ final class TimedHosts {
             description = "Divides the CPU and disk speeds of the slow hosts (default: ${DEFAULT-VALUE}).")
     private double slowFactor = 3;
 
+    @Option(names = "--slow-host-cores", description = "Replaces --host-cores and --slow-factor for the slow hosts.")
+    private @Nullable Double slowCoreCount;
+
     @Option(names = "--slow-link-bytes-per-second", description = "The slow hosts' links. Default: like the others.")
     private @Nullable Long slowLinkBytesPerSecond;
+
+    private final Map<Integer, Double> slowCoreCountsByValidator = new HashMap<>();
 
     CostMeter createMeter() {
         return new CostMeter(hasFixedCosts);
@@ -58,13 +65,18 @@ final class TimedHosts {
         return cores == null
                 ? new ProcessTiming(processingMicros / 4, processingMicros, 0, processingMicros)
                 : new ProcessTiming(
-                        (scheduler, _) -> new LimitedCpuHost(scheduler, meter, cores, validatorIndex, validatorCount),
+                        (scheduler, _) -> new LimitedCpuHost(
+                                scheduler,
+                                meter,
+                                slowCoreCountsByValidator.getOrDefault(validatorIndex, cores),
+                                validatorIndex,
+                                validatorCount),
                         processingMicros,
                         0,
                         processingMicros);
     }
 
-    /** @param faultless the last of these become the slow hosts */
+    /** @param faultless the last of these become the slow hosts. Call before the validators start. */
     void applyLimits(SimulatedCluster cluster, CostMeter meter, List<SimulatedValidator> faultless) {
         List<SimulatedValidator> slowValidators =
                 faultless.reversed().stream().limit(slowCount).toList();
@@ -75,7 +87,10 @@ final class TimedHosts {
                 cluster.getNetwork().setSendRate(validator.getIndex(), linkRate);
                 cluster.getNetwork().setReceiveRate(validator.getIndex(), linkRate);
             }
-            double costFactor = isSlow ? slowFactor : 1;
+            if (isSlow && slowCoreCount != null) {
+                slowCoreCountsByValidator.put(validator.getIndex(), slowCoreCount);
+            }
+            double costFactor = isSlow && slowCoreCount == null ? slowFactor : 1;
             meter.setCostFactor(validator.getIndex(), costFactor);
             validator.getDisk().getData().setSyncRate((long) (diskBytesPerSecond / costFactor));
         }

@@ -2,16 +2,16 @@ package org.nauset.simulator;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.port.CoreSettings;
@@ -38,6 +38,8 @@ import org.nauset.simulator.host.CostMeter;
 import org.nauset.simulator.network.DelayModel;
 import org.nauset.simulator.scenario.Network;
 import org.nauset.simulator.scenario.ScenarioFile;
+import org.nauset.simulator.workload.ClientApi;
+import org.nauset.simulator.workload.TimedGateway;
 import org.nauset.storage.StoreSettings;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -46,8 +48,6 @@ import picocli.CommandLine.Option;
 final class TimedRun {
     private static final long DRAIN_MICROS = 20 * EventScheduler.MICROS_PER_SECOND;
     private static final long ARRIVAL_INTERVAL_MICROS = 2_000;
-    /** The onset figures cover this time from the start of the faults, and the settled figures the rest. */
-    private static final long ONSET_MICROS = 2 * EventScheduler.MICROS_PER_SECOND;
 
     @Option(names = "--profile", required = true, description = "atlantic or global.")
     private String profile = "";
@@ -79,6 +79,13 @@ final class TimedRun {
             names = "--zipf-gateways",
             description = "Spreads the load like this many gateways with Zipf exponent 1. Default: evenly.")
     private int zipfGatewayCount;
+
+    @Option(
+            names = "--gateways",
+            description =
+                    "Submits through this many production gateways of all members, with Zipf exponent 1, and measures"
+                            + " until the receipt. Default: directly to the validators that have no fault.")
+    private int gatewayCount;
 
     @Option(names = "--sized-for", description = "Uses the unit limits of a cluster of this many validators.")
     private @Nullable Integer sizingValidatorCount;
@@ -117,8 +124,14 @@ final class TimedRun {
     @Option(names = "--priority-tier-size", description = "Default: the genesis default.")
     private @Nullable Integer priorityTierSize;
 
-    /** Prints one JSON line. Latency runs from submission to certification at the submitting validator. */
+    /** Prints one JSON line. Without --gateways, latency runs from submission to certification at the submitting validator. */
     void measureLatency(long seed, int validatorCount, PrintWriter output) {
+        MalformedException.checkRange(
+                "--protocol-version",
+                protocolVersion,
+                ProtocolRules.OLDEST_VOTING_VERSION,
+                ProtocolRules.NEWEST_VERSION);
+        MalformedException.checkRange("--gateways", gatewayCount, 0, 100_000);
         SimulationContext context = SimulationContext.create(seed, null);
         CostMeter meter = hosts.createMeter();
         ClusterKeys keys = meter.decorateKeys(ClusterKeys.dealCluster(
@@ -126,7 +139,7 @@ final class TimedRun {
                 protocolVersion,
                 createParameters(validatorCount),
                 validatorCount,
-                validatorCount,
+                Math.max(validatorCount, gatewayCount),
                 context.random()));
         Network network = readNetwork(validatorCount);
         SimulatedCluster cluster = new SimulatedCluster(
@@ -152,14 +165,11 @@ final class TimedRun {
         submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
         cluster.startValidators();
 
-        Histogram latencies = new Histogram(3);
-        Histogram onsetLatencies = new Histogram(3);
-        Histogram settledLatencies = new Histogram(3);
-        List<Histogram> memberLatencies =
-                Stream.generate(() -> new Histogram(3)).limit(validatorCount).toList();
+        List<TimedGateway> gateways = openGateways(cluster, network);
         long[] nextSequences = new long[validatorCount];
         long startMicros = warmupSeconds * EventScheduler.MICROS_PER_SECOND;
         long endMicros = startMicros + seconds * EventScheduler.MICROS_PER_SECOND;
+        TimedLatencies latencies = new TimedLatencies(context, startMicros, endMicros);
         long submittedCount = 0;
         long arrivalCount = ratePerSecond * ARRIVAL_INTERVAL_MICROS / EventScheduler.MICROS_PER_SECOND;
         long warmupCoinCount = 0;
@@ -168,7 +178,7 @@ final class TimedRun {
 
         // The load continues until the last measured instruction is final, so that rounds keep their pace.
         while (context.getNowMicros() < endMicros
-                || (latencies.getTotalCount() < submittedCount && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
+                || (latencies.getOpenCount() > 0 && context.getNowMicros() < endMicros + DRAIN_MICROS)) {
             context.scheduler().runFor(ARRIVAL_INTERVAL_MICROS);
             if (cluster.getLedger().getChanges().getCommittee().epoch() == 0) {
                 firstEpochEndMicros = context.getNowMicros();
@@ -181,37 +191,14 @@ final class TimedRun {
                 warmupCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount);
             }
             long sinceFaultMicros = context.getNowMicros() - faults.getStartMicros();
-            if (settledTotals == null && sinceFaultMicros >= ONSET_MICROS && context.getNowMicros() >= startMicros) {
+            if (settledTotals == null
+                    && sinceFaultMicros >= TimedLatencies.ONSET_MICROS
+                    && context.getNowMicros() >= startMicros) {
                 settledTotals = ClusterTotals.readTotals(cluster, submitters);
             }
-            boolean isMeasured = context.getNowMicros() >= startMicros && context.getNowMicros() < endMicros;
-            // Batches would leave most validators' units empty, and so make the others heavy.
-            long batchSize = zipfGatewayCount > 0 ? 1 : arrivalCount;
-            for (long count = 0; count < arrivalCount; count += batchSize) {
-                SimulatedValidator validator =
-                        busyPercent > 0 && context.random().drawBoolean(busyPercent / 100)
-                                ? submitters.getFirst()
-                                : drawSubmitter(context.random(), submitters);
-                if (validator.isPaused()) {
-                    continue;
-                }
-                submittedCount += isMeasured ? batchSize : 0;
-                int index = validator.getIndex();
-                List<Envelope> envelopes = Stream.generate(
-                                () -> signInstruction(cluster, keys, index, nextSequences[index]++))
-                        .limit(batchSize)
-                        .toList();
-                validator.submitEnvelopes(envelopes, latencyMicros -> {
-                    if (isMeasured) {
-                        latencies.recordValue(latencyMicros);
-                        memberLatencies.get(index).recordValue(latencyMicros);
-                        if (sinceFaultMicros >= 0) {
-                            (sinceFaultMicros < ONSET_MICROS ? onsetLatencies : settledLatencies)
-                                    .recordValue(latencyMicros);
-                        }
-                    }
-                });
-            }
+            submittedCount += gateways.isEmpty()
+                    ? submitDirectly(cluster, submitters, arrivalCount, nextSequences, latencies)
+                    : submitToGateways(cluster, gateways, arrivalCount, latencies);
         }
         long verifiedSignatureCount = ClusterTotals.sumCounters(submitters, CoreStatus::verifiedSignatureCount);
         long measuredCoinCount = ClusterTotals.sumCounters(submitters, CoreStatus::coinDecisionCount) - warmupCoinCount;
@@ -234,34 +221,17 @@ final class TimedRun {
         cluster.stopValidators();
         Map<String, Long> summary = new LinkedHashMap<>();
         summary.put("seed", seed);
-        summary.put("p50_ms", latencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
-        summary.put("p99_ms", latencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
-        summary.put("onset_p99_ms", onsetLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
-        summary.put("settled_p50_ms", settledLatencies.getValueAtPercentile(50) / EventScheduler.MICROS_PER_MILLI);
-        summary.put("settled_p99_ms", settledLatencies.getValueAtPercentile(99) / EventScheduler.MICROS_PER_MILLI);
+        latencies.putPercentiles(faults.getStartMicros(), validatorCount, summary);
         if (settledTotals != null) {
             finalTotals.putRates(settledTotals, summary);
         }
-        summary.put("max_ms", latencies.getMaxValue() / EventScheduler.MICROS_PER_MILLI);
-        summary.put(
-                "worst_member_p99_ms",
-                memberLatencies.stream()
-                                .mapToLong(member -> member.getValueAtPercentile(99))
-                                .max()
-                                .orElseThrow()
-                        / EventScheduler.MICROS_PER_MILLI);
-        summary.put(
-                "verified_percent",
-                100
-                        * verifiedSignatureCount
-                        / submitters.size()
-                        / Arrays.stream(nextSequences).sum());
+        summary.put("verified_percent", 100 * verifiedSignatureCount / submitters.size() / submittedCount);
         summary.put("suspected_count", Math.ceilDiv(suspicionCount, submitters.size()));
         waitMillis.forEach(
                 (reason, millis) -> summary.put("wait_" + reason.name().toLowerCase(Locale.ROOT) + "_ms", millis));
-        summary.put("finalized_count", latencies.getTotalCount());
-        summary.put("refused_count", refusedCount);
-        summary.put("unfinished_count", submittedCount - latencies.getTotalCount());
+        summary.put("finalized_count", latencies.countFinal());
+        summary.put("refused_count", gatewayCount > 0 ? latencies.countRefused() : refusedCount);
+        summary.put("unfinished_count", latencies.getOpenCount());
         Stream.of(
                         "blocks",
                         "ordered_units",
@@ -281,13 +251,82 @@ final class TimedRun {
         output.flush();
     }
 
-    private SimulatedValidator drawSubmitter(SeededRandom random, List<SimulatedValidator> submitters) {
-        if (zipfGatewayCount <= 0) {
-            return random.drawElement(submitters);
+    /** Returns how many of the arrivals were submitted. */
+    private long submitDirectly(
+            SimulatedCluster cluster,
+            List<SimulatedValidator> submitters,
+            long arrivalCount,
+            long[] nextSequences,
+            TimedLatencies latencies) {
+        SeededRandom random = cluster.getContext().random();
+        // Batches would leave most validators' units empty, and so make the others heavy.
+        long batchSize = zipfGatewayCount > 0 ? 1 : arrivalCount;
+        long submittedCount = 0;
+        for (long count = 0; count < arrivalCount; count += batchSize) {
+            SimulatedValidator validator = drawSubmitter(random, submitters);
+            if (validator.isPaused()) {
+                continue;
+            }
+            submittedCount += batchSize;
+            int index = validator.getIndex();
+            List<Envelope> envelopes = new ArrayList<>();
+            Queue<TimedLatencies.Sample> samples = new ArrayDeque<>();
+            while (envelopes.size() < batchSize) {
+                envelopes.add(signInstruction(cluster, cluster.getKeys(), index, nextSequences[index]++));
+                samples.add(latencies.startSample(index));
+            }
+            validator.submitEnvelopes(envelopes, _ -> samples.remove().recordFinality());
         }
-        // A log-uniform rank, rounded so that rank k has about the weight 1 / k.
-        long rank = Math.round(0.5 * StrictMath.pow(2.0 * zipfGatewayCount + 1, random.nextDouble()));
-        return submitters.get((int) ((rank - 1) % submitters.size()));
+        return submittedCount;
+    }
+
+    /** Returns arrivalCount. */
+    private long submitToGateways(
+            SimulatedCluster cluster, List<TimedGateway> gateways, long arrivalCount, TimedLatencies latencies) {
+        SeededRandom random = cluster.getContext().random();
+        for (long count = 0; count < arrivalCount; count++) {
+            int index =
+                    busyPercent > 0 && random.drawBoolean(busyPercent / 100) ? 0 : drawZipfIndex(random, gatewayCount);
+            TimedLatencies.Sample sample = latencies.startSample(
+                    cluster.getGenesis().initialClients().get(index).memberIndex());
+            gateways.get(index)
+                    .submitPayload(Bytes.wrap(new byte[payloadBytes]), sample::recordFinality, sample::recordRefusal);
+        }
+        return arrivalCount;
+    }
+
+    /** A gateway is at the site of its member's validator. */
+    private List<TimedGateway> openGateways(SimulatedCluster cluster, Network network) {
+        List<ClientApi> validators = cluster.listClientApis();
+        int siteCount = network.countSites();
+        List<TimedGateway> gateways = new ArrayList<>();
+        for (int index = 0; index < gatewayCount; index++) {
+            int site = cluster.getGenesis().initialClients().get(index).memberIndex() % siteCount;
+            gateways.add(new TimedGateway(
+                    cluster.getContext(),
+                    cluster.getKeys(),
+                    cluster.getLedger(),
+                    validators,
+                    index,
+                    validatorIndex -> (long) (network.getRoundTripMillis(site, validatorIndex % siteCount)
+                            / 2
+                            * EventScheduler.MICROS_PER_MILLI)));
+        }
+        return gateways;
+    }
+
+    private SimulatedValidator drawSubmitter(SeededRandom random, List<SimulatedValidator> submitters) {
+        if (busyPercent > 0 && random.drawBoolean(busyPercent / 100)) {
+            return submitters.getFirst();
+        }
+        return zipfGatewayCount <= 0
+                ? random.drawElement(submitters)
+                : submitters.get(drawZipfIndex(random, zipfGatewayCount) % submitters.size());
+    }
+
+    /** A log-uniform rank, rounded so that index k has about the weight 1 / (k + 1). */
+    private static int drawZipfIndex(SeededRandom random, int count) {
+        return (int) Math.round(0.5 * StrictMath.pow(2.0 * count + 1, random.nextDouble())) - 1;
     }
 
     private static void printTimelineRow(

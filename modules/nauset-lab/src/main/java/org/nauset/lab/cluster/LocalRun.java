@@ -29,7 +29,6 @@ import org.nauset.lab.process.SharedJvm;
 import org.nauset.lab.process.ValidatorSetup;
 import org.nauset.lab.process.ValidatorSupervisor;
 import org.nauset.protocol.genesis.DealtCluster;
-import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.simulator.scenario.FaultClock;
 import org.nauset.simulator.scenario.Scenario;
@@ -160,7 +159,7 @@ final class LocalRun implements AutoCloseable {
         loadShards.waitUntilReady(START_TIMEOUT);
         OptionalInt sharedCoreCount = scenario.faults().stream()
                 .filter(fault -> fault.action() == FaultAction.SHARED_CORES)
-                .mapToInt(Fault::coreCount)
+                .mapToInt(fault -> (int) Math.ceil(fault.coreCount()))
                 .max();
         if (sharedCoreCount.isPresent()) {
             emulators.avoidCores(sharedCoreCount.getAsInt());

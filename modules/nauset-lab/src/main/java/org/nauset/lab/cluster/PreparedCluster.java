@@ -71,7 +71,7 @@ public final class PreparedCluster {
         ScenarioFile.write(getScenarioFile(directory), scenario);
     }
 
-    /** Returns the cluster with the parameters, gateway count and gateway assignment of {@code scenario}. */
+    /** Returns the cluster with the version, parameters, gateway count and gateway assignment of {@code scenario}. */
     public static DealtCluster read(Path directory, Scenario scenario) {
         Genesis genesis = GenesisFile.read(getGenesisFile(directory));
         Secrets secrets = readSecrets(getSecretsFile(directory));
@@ -137,6 +137,7 @@ public final class PreparedCluster {
         clientSeeds.add(cluster.getReaderSeed());
         return new DealtCluster(
                 new Genesis(
+                        scenario.protocolVersion(),
                         genesis.timestampMillis(),
                         genesis.hasDealerKeys(),
                         scenario.parameters(),

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nauset.admin.cluster.ValidatorProcesses;
 import org.nauset.admin.jvm.ValidatorJvm;
 import org.nauset.lab.fault.LabValidatorMain;
@@ -20,7 +21,8 @@ final class ValidatorProcess {
     private final long startUnixMillis = System.currentTimeMillis();
     private final Process process;
     private boolean needsOrigin;
-    private int maxCoreCount = Integer.MAX_VALUE;
+    private @Nullable CpuThrottle throttle;
+    private double maxCoreCount = Integer.MAX_VALUE;
     private volatile boolean isPaused;
 
     ValidatorProcess(ValidatorSetup setup) throws IOException {
@@ -74,6 +76,7 @@ final class ValidatorProcess {
     /** Freezes or resumes the process; its sockets stay open. */
     void setPaused(boolean shouldPause) throws IOException, InterruptedException {
         if (isPaused != shouldPause && process.isAlive()) {
+            stopThrottle();
             // The JDK sends only SIGTERM and SIGKILL. Every shell has kill built in.
             String command = "kill -s %s %s".formatted(shouldPause ? "STOP" : "CONT", process.pid());
             if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0 && process.isAlive()) {
@@ -84,14 +87,20 @@ final class ValidatorProcess {
     }
 
     /** @param coreCount Integer.MAX_VALUE for no limit */
-    void limitCores(int coreCount) throws IOException, InterruptedException {
+    void limitCores(double coreCount) throws IOException, InterruptedException {
+        int pinnedCount = (int) Math.ceil(coreCount);
         if (maxCoreCount != coreCount) {
             maxCoreCount = coreCount;
-            CpuAffinity.pinProcess(process, CpuAffinity.listFirstCores(coreCount));
+            stopThrottle();
+            CpuAffinity.pinProcess(process, CpuAffinity.listFirstCores(pinnedCount));
+        }
+        if (throttle == null && !isPaused && coreCount < pinnedCount) {
+            throttle = new CpuThrottle(process, coreCount / pinnedCount);
         }
     }
 
     void losePower() throws IOException, InterruptedException {
+        stopThrottle();
         process.getOutputStream().close();
         setPaused(false);
         process.waitFor(POWER_LOSS_TIMEOUT);
@@ -99,6 +108,14 @@ final class ValidatorProcess {
     }
 
     void killProcess() {
+        stopThrottle();
         process.destroyForcibly().onExit().join();
+    }
+
+    private void stopThrottle() {
+        if (throttle != null) {
+            throttle.stopThrottling();
+            throttle = null;
+        }
     }
 }

@@ -198,7 +198,7 @@ public final class ValidatorSupervisor implements AutoCloseable {
             currentProcess.limitCores(faults.stream()
                     .filter(fault ->
                             fault.action() == FaultAction.SHARED_CORES && fault.isActiveAt(clock.getFaultTimeSeconds()))
-                    .mapToInt(Fault::coreCount)
+                    .mapToDouble(Fault::coreCount)
                     .min()
                     .orElse(Integer.MAX_VALUE));
         }

@@ -210,7 +210,8 @@ public final class Adversary {
             case FLOOD -> new FloodBehavior(context);
             case FLOOD_INSTRUCTIONS -> SignatureFloodBehavior.createInstructionFlood(context, member);
             case FLOOD_ENROLMENTS -> SignatureFloodBehavior.createEnrolmentFlood(context, member);
-            case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member);
+            case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes());
+            case SILENCE -> new SilenceBehavior(context);
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);
             case LATE_ACKNOWLEDGEMENTS -> new LateAcknowledgementsBehavior(context, fault, faultTimeSeconds);

@@ -17,20 +17,22 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
 
     private final AdversaryContext context;
     private final Supplier<List<Envelope>> flood;
+    private final int maxBytes;
     private long unitCount;
 
-    private SignatureFloodBehavior(AdversaryContext context, Supplier<List<Envelope>> floodFactory) {
+    private SignatureFloodBehavior(AdversaryContext context, int maxBytes, Supplier<List<Envelope>> floodFactory) {
+        this.maxBytes = maxBytes;
         this.context = context;
         flood = Suppliers.memoize(floodFactory);
     }
 
     /** The empty instructions are beyond the sequence window, so they never become final and cost what new ones would. */
     static ByzantineBehavior createInstructionFlood(AdversaryContext context, MemberAccess member) {
-        return createPayloadFlood(context, member, 0);
+        return createPayloadFlood(context, member, 0, Integer.MAX_VALUE);
     }
 
-    /** Like {@link #createInstructionFlood}, with payloads that also fill max_unit_bytes. */
-    static ByzantineBehavior createFullUnitFlood(AdversaryContext context, MemberAccess member) {
+    /** Like {@link #createInstructionFlood}, with payloads that also fill max_unit_bytes. A unitBytes above 0 truncates each unit. */
+    static ByzantineBehavior createFullUnitFlood(AdversaryContext context, MemberAccess member, int unitBytes) {
         ProtocolParameters parameters = context.cluster().getParameters();
         int emptyBytes = UnitPayload.getFramedBytes(
                 new OwnGateway(context, member, -1).signInstruction(parameters.sequenceWindow(), Bytes.EMPTY));
@@ -40,16 +42,18 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
                 Math.clamp(
                         parameters.maxUnitBytes() / (parameters.maxUnitEnvelopes() + 1L) - emptyBytes,
                         0,
-                        parameters.maxPayloadBytes()));
+                        parameters.maxPayloadBytes()),
+                unitBytes == 0 ? Integer.MAX_VALUE : unitBytes);
     }
 
     private static ByzantineBehavior createPayloadFlood(
-            AdversaryContext context, MemberAccess member, int payloadBytes) {
+            AdversaryContext context, MemberAccess member, int payloadBytes, int maxBytes) {
         Bytes payload = Bytes.wrap(new byte[payloadBytes]);
         ProtocolParameters parameters = context.cluster().getParameters();
         OwnGateway gateway = new OwnGateway(context, member, -1);
         return new SignatureFloodBehavior(
                 context,
+                maxBytes,
                 () -> IntStream.range(0, parameters.maxUnitEnvelopes())
                         .mapToObj(index -> index == 0
                                 ? gateway.signEnrolment()
@@ -58,7 +62,7 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
     }
 
     static ByzantineBehavior createEnrolmentFlood(AdversaryContext context, MemberAccess member) {
-        return new SignatureFloodBehavior(context, () -> {
+        return new SignatureFloodBehavior(context, Integer.MAX_VALUE, () -> {
             List<Envelope> enrolments = IntStream.range(0, ENROLLED_GATEWAY_COUNT)
                     .mapToObj(index -> new OwnGateway(context, member, index).signEnrolment())
                     .toList();
@@ -72,6 +76,7 @@ final class SignatureFloodBehavior implements ByzantineBehavior {
     public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
         // Peers postpone a heavy unit with an unknown gateway, so the first unit has only the enrolment.
         return context.fillUnit(
-                Stream.concat(envelopes.stream(), flood.get().stream().limit(unitCount++ == 0 ? 1 : Long.MAX_VALUE)));
+                Stream.concat(envelopes.stream(), flood.get().stream().limit(unitCount++ == 0 ? 1 : Long.MAX_VALUE)),
+                maxBytes);
     }
 }

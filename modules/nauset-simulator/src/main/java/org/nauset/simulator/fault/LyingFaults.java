@@ -16,9 +16,9 @@ import org.nauset.simulator.scenario.FaultAction;
 
 /** Chooses the lying validators of a run and what they do. */
 final class LyingFaults {
-    /** A flood of signatures costs only CPU time, which seeded runs do not model. */
+    /** A flood of signatures costs only CPU time, which seeded runs do not model. Silence would hide every other lie. */
     private static final List<FaultAction> ACTIONS = Arrays.stream(FaultAction.values())
-            .filter(action -> action.isLying() && !action.floodsSignatures())
+            .filter(action -> action.isLying() && !action.floodsSignatures() && action != FaultAction.SILENCE)
             .toList();
 
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;

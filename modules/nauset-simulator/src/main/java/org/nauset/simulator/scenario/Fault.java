@@ -17,11 +17,12 @@ import org.nauset.protocol.genesis.Genesis;
  *     two forkers; late_acknowledgements: the time between two releases
  * @param skewMs clock_skew: added to the wall clock
  * @param rollbackSeconds disk_rollback: the age of the restored backup at {@code atSeconds}
- * @param coreCount shared_cores: how many cores the validators have together
+ * @param coreCount shared_cores: how many cores the validators have together; may be fractional
  * @param addedCount reconfigure: how many members join, with the next indexes
  * @param removedValidators reconfigure: the members that leave
  * @param recipientCount withhold: see {@link #countRecipients}
  * @param sharesRecipients withhold: all liars choose the same recipients
+ * @param unitBytes flood_full_units: the size of each payload, or 0 for max_unit_bytes
  */
 public record Fault(
         double atSeconds,
@@ -35,11 +36,12 @@ public record Fault(
         int delayMs,
         long skewMs,
         double rollbackSeconds,
-        int coreCount,
+        double coreCount,
         int addedCount,
         List<Integer> removedValidators,
         int recipientCount,
-        boolean sharesRecipients) {
+        boolean sharesRecipients,
+        int unitBytes) {
 
     /** About 32 years: later than any run, and without overflow when converted to nanoseconds. */
     public static final double NO_END_SECONDS = 1e9;
@@ -48,6 +50,7 @@ public record Fault(
     private static final int SIMULATED_DELAY_MS = 800;
 
     private static final int DEFAULT_RECIPIENT_COUNT = 3;
+    private static final double MIN_CORE_COUNT = 0.01;
 
     public Fault {
         checkRange("at_seconds", atSeconds, action == FaultAction.SHARED_CORES ? -NO_END_SECONDS : 0, NO_END_SECONDS);
@@ -56,7 +59,8 @@ public record Fault(
         checkRange("loss_percent", lossPercent, 0, Network.MAX_LOSS_PERCENT);
         checkRange("delay_ms", delayMs, 0, 60_000);
         checkRange("rollback_seconds", rollbackSeconds, 0, NO_END_SECONDS);
-        checkRange("core_count", coreCount, 1, Integer.MAX_VALUE);
+        checkRange("core_count", coreCount, MIN_CORE_COUNT, Integer.MAX_VALUE);
+        checkRange("unit_bytes", unitBytes, 0, Integer.MAX_VALUE);
         checkRange("added_count", addedCount, 0, Genesis.MAX_VALIDATOR_COUNT);
         checkRange("recipient_count", recipientCount, 0, Genesis.MAX_VALIDATOR_COUNT);
         if (action != FaultAction.RECONFIGURE && (addedCount > 0 || !removedValidators.isEmpty())) {
@@ -95,16 +99,21 @@ public record Fault(
                 0,
                 List.of(),
                 0,
-                false);
+                false,
+                0);
     }
 
     public Fault withRecipients(int newRecipientCount, boolean newSharesRecipients) {
-        return copyFault(0, newRecipientCount, newSharesRecipients);
+        return copyFault(0, newRecipientCount, newSharesRecipients, unitBytes);
+    }
+
+    public Fault withUnitBytes(int newUnitBytes) {
+        return copyFault(0, recipientCount, sharesRecipients, newUnitBytes);
     }
 
     /** The same fault, offsetSeconds later. */
     public Fault withOffset(double offsetSeconds) {
-        return copyFault(offsetSeconds, recipientCount, sharesRecipients);
+        return copyFault(offsetSeconds, recipientCount, sharesRecipients, unitBytes);
     }
 
     /** How many of honestCount validators get a liar's messages. A recipientCount of 0 means 3, but at most half. */
@@ -122,7 +131,8 @@ public record Fault(
         return atSeconds <= faultTimeSeconds && faultTimeSeconds < untilSeconds;
     }
 
-    private Fault copyFault(double offsetSeconds, int newRecipientCount, boolean newSharesRecipients) {
+    private Fault copyFault(
+            double offsetSeconds, int newRecipientCount, boolean newSharesRecipients, int newUnitBytes) {
         return new Fault(
                 atSeconds + offsetSeconds,
                 hasEnd() ? untilSeconds + offsetSeconds : NO_END_SECONDS,
@@ -139,6 +149,7 @@ public record Fault(
                 addedCount,
                 removedValidators,
                 newRecipientCount,
-                newSharesRecipients);
+                newSharesRecipients,
+                newUnitBytes);
     }
 }

@@ -47,6 +47,7 @@ public enum FaultAction {
     SELECTIVE_ACKNOWLEDGEMENTS(Category.LYING),
     LATE_ACKNOWLEDGEMENTS(Category.LYING),
     ABUSE_FORWARDING(Category.LYING),
+    SILENCE(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */

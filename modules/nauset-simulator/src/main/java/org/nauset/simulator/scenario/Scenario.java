@@ -16,16 +16,19 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /**
  * A validated scenario with its defaults filled in. {@link ScenarioFile} reads and writes it. Member i runs validator
  * i. The <i>time origin</i> of a run is the start of warm-up; <i>fault time</i> counts from the end of warm-up.
  *
+ * @param protocolVersion the version of the genesis
  * @param validatorSettings additional keys of every validator.toml
  * @param readerCount how many readers follow the order from the start of the warm-up
  */
 public record Scenario(
         long seed,
+        int protocolVersion,
         int validatorCount,
         int gatewayCount,
         int readerCount,
@@ -47,6 +50,8 @@ public record Scenario(
     public Scenario {
         MembershipPlan membership = MembershipPlan.create(validatorCount, faults);
         membership.checkChanges();
+        checkRange(
+                "protocol_version", protocolVersion, ProtocolRules.OLDEST_VOTING_VERSION, ProtocolRules.NEWEST_VERSION);
         checkRange("reader_count", readerCount, 0, MAX_READER_COUNT - lateReaders.size());
         for (Reader reader : lateReaders) {
             checkRange("at_seconds", reader.atSeconds(), 0, load.durationSeconds());

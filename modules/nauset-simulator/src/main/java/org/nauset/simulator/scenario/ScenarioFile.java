@@ -14,6 +14,7 @@ import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.file.JsonDocuments;
 import org.nauset.protocol.file.TextFiles;
 import org.nauset.protocol.genesis.ProtocolParameters;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The JSON form of a {@link Scenario}. Absent optional fields get their defaults; an unknown field is an error. */
 public final class ScenarioFile {
@@ -22,8 +23,8 @@ public final class ScenarioFile {
 
     private static final String SCENARIO_DEFAULTS = """
             {"seed": 1, "network": {}, "faults": [], "parameters": {}, "validator_settings": {}, "client_settings": {},
-             "reader_count": 0, "late_readers": []}
-            """;
+             "reader_count": 0, "late_readers": [], "protocol_version": %s}
+            """.formatted(ProtocolRules.NEWEST_VERSION);
     private static final ClientSettings CLIENT_DEFAULTS =
             new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1, List.of(), List.of());
     private static final String BURST_DEFAULTS = """
@@ -41,7 +42,7 @@ public final class ScenarioFile {
             {"at_seconds": 0, "until_seconds": %s, "validators": [], "peers": [], "gateways": [],
              "conflicting_unit_count": 2, "loss_percent": 1, "delay_ms": 200, "skew_ms": 3600000,
              "rollback_seconds": 5, "core_count": 2, "added_count": 0, "removed_validators": [], "recipient_count": 0,
-             "shares_recipients": false}
+             "shares_recipients": false, "unit_bytes": 0}
             """.formatted(Fault.NO_END_SECONDS);
 
     private ScenarioFile() {}

@@ -73,7 +73,7 @@ final class SimulatedConnection implements GatewayConnection {
         this.isHostile = isHostile;
         this.listener = listener;
         processToken = validator.findProcessToken();
-        oneWayMicros = ports.context.random().drawLogUniform(100, 50_000);
+        oneWayMicros = ports.oneWayMicros.applyAsLong(validatorIndex);
         sendToValidator(() -> sendToGateway(listener::handleConnected));
     }
 

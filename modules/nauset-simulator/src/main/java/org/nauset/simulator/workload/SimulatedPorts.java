@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ public final class SimulatedPorts implements GatewayPorts {
     final NavigableMap<Long, Receipt> receipts = new TreeMap<>();
 
     final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+    /** The delay of a new connection, by validator index. */
+    IntToLongFunction oneWayMicros;
+
     private final ClusterKeys keys;
     private final ChangeChecker changes;
     private final List<ClientApi> validators;
@@ -59,6 +63,7 @@ public final class SimulatedPorts implements GatewayPorts {
         this.validators = validators;
         this.identity = identity;
         this.signer = signer;
+        oneWayMicros = _ -> context.random().drawLogUniform(100, 50_000);
         clientId = identity.computeId();
         clockOffsetMillis = context.random().nextLong(-1_000_000_000, 1_000_000_000);
         if (context.random().drawBoolean(hostileLinkProbability)) {

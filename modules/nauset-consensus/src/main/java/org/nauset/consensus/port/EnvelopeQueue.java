@@ -18,6 +18,9 @@ public interface EnvelopeQueue {
         return 0;
     }
 
+    /** Asks the gateways, for the next few seconds, to use other validators, because this one is slower than those. */
+    default void redirectGateways() {}
+
     /** Called before each own unit. */
     void updateLoad(ClusterLoad load);
 

@@ -25,6 +25,11 @@ public abstract class ForwardingEnvelopeQueue implements EnvelopeQueue {
     }
 
     @Override
+    public void redirectGateways() {
+        queue.redirectGateways();
+    }
+
+    @Override
     public void updateLoad(ClusterLoad load) {
         queue.updateLoad(load);
     }

@@ -25,12 +25,13 @@ final class HeavyQueues {
         return queues.get(verdicts.unit.getReference().creator());
     }
 
-    /** Returns the next creator's queue that has a unit. */
+    /** Returns the next creator's queue whose first unit is due, or needs no check any longer. */
     @Nullable
-    Queue<UnitVerdicts> selectQueue() {
+    Queue<UnitVerdicts> selectQueue(long nowMillis) {
         for (int count = 0; count < queues.size(); count++) {
             lastCreator = (lastCreator + 1) % queues.size();
-            if (!queues.get(lastCreator).isEmpty()) {
+            UnitVerdicts first = queues.get(lastCreator).peek();
+            if (first != null && (first.isAllValid() || nowMillis >= first.deferralEndMillis)) {
                 return queues.get(lastCreator);
             }
         }

@@ -21,6 +21,10 @@ public final class UnitVerdicts {
     boolean isHeavyPass;
     /** The unit's acknowledgement waits for that pass. Attestations do not end it, because liars may attest selectively. */
     boolean needsOwnCheck;
+    /** The heavy pass waits for attestations until then. */
+    long deferralEndMillis = Long.MIN_VALUE;
+    /** This validator has attested to the unit. */
+    boolean hasOwnAttestation;
     /** The unit is in a block, possibly a downloaded one, so its remaining checks are needless. */
     boolean isReleased;
     /** A pass that began before the unit was ordered may have lacked the keys that its batch enrols. */

@@ -48,6 +48,9 @@ public final class CreditAllocator {
     /** Gateways that refuse instructions end the shortage for a while, although the overload continues. */
     private static final long OVERLOAD_SHORTAGE_MILLIS = 3000;
 
+    /** Each certified block renews a redirection, so this outlasts the gaps between slow blocks. */
+    private static final long REDIRECTION_MILLIS = 3000;
+
     private static final long GRANT_TIMEOUT_MILLIS = 1000;
 
     /** With a lower latency, a full window doubles within a second. */
@@ -80,6 +83,7 @@ public final class CreditAllocator {
     private long shortageEndMillis = Long.MIN_VALUE;
     private @Nullable Limit unitLimit;
     private long lagEndMillis = Long.MIN_VALUE;
+    private long redirectionEndMillis = Long.MIN_VALUE;
     private long overdraftCount;
 
     CreditAllocator(int ownIndex, Clock clock) {
@@ -129,7 +133,8 @@ public final class CreditAllocator {
         loopDelay.recordStep(nowMillis);
         account.receivesCredit = request != null;
         account.requestedCost = request == null ? 0 : Integer.toUnsignedLong(request.getCost());
-        if (!checkShortage(account, nowMillis)) {
+        boolean isRedirected = request != null && nowMillis < redirectionEndMillis;
+        if (!checkShortage(account, nowMillis) && !isRedirected) {
             member.removeWaitingAccount(account);
             renewStandingCredit(account, account.receivedCost == cost);
             return true;
@@ -139,6 +144,10 @@ public final class CreditAllocator {
                     cost > 0 && (request == null || account.receivedCost - lastEnvelopeCost >= account.promisedLimit);
             account.limit = account.receivedCost - (account.isOverdrawn ? cost : 0);
             overdraftCount += account.isOverdrawn ? 1 : 0;
+        }
+        if (isRedirected && cost > 0) {
+            // Only a statement without credit moves a gateway. Grants follow it, for one that has no other validator.
+            account.publishLimit(account.limit, Credit.Supply.LAGGING, loopDelay.getBatchMillis());
         }
         account.requestedCost += account.receivedCost - account.limit;
         if (account.requestedCost == 0) {
@@ -216,6 +225,11 @@ public final class CreditAllocator {
             members.add(new MemberCredit(members.size() == ownIndex));
             membersByPriority.add(members.getLast());
         }
+    }
+
+    /** See {@link org.nauset.consensus.port.EnvelopeQueue#redirectGateways}. */
+    synchronized void redirectGateways() {
+        redirectionEndMillis = clock.getMonotonicMillis() + REDIRECTION_MILLIS;
     }
 
     /** See {@link org.nauset.consensus.port.EnvelopeQueue#getCpuShortage}. */
@@ -410,7 +424,7 @@ public final class CreditAllocator {
     }
 
     private Credit.Supply getShortageSupply(MemberCredit member) {
-        if (clock.getMonotonicMillis() < lagEndMillis) {
+        if (clock.getMonotonicMillis() < Math.max(lagEndMillis, redirectionEndMillis)) {
             return Credit.Supply.LAGGING;
         }
         boolean exceedsShare = member.relativeRate > 1 || clock.getMonotonicMillis() < member.excessEndMillis;

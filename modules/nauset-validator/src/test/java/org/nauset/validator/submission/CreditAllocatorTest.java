@@ -350,6 +350,21 @@ final class CreditAllocatorTest {
     }
 
     @Test
+    void redirectedStreamLosesItsStandingCreditButStillGetsGrants() {
+        Stream stream = new Stream(0).requestCredit(PAYMENT_COST, false);
+        allocator.redirectGateways();
+
+        assertThat(stream.sendPayments(2, CreditRequest.getDefaultInstance())).isTrue();
+
+        assertThat(stream.getSupply()).isEqualTo(Supply.LAGGING);
+        assertThat(stream.getCredit()).isZero();
+        assertThat(stream.requestCredit(PAYMENT_COST, false).getCredit()).isEqualTo(PAYMENT_COST);
+        assertThat(allocator.hasShortage()).isFalse();
+        runRounds(3000, USUAL_ROUND_COUNT);
+        assertThat(stream.requestCredit(PAYMENT_COST, false).getSupply()).isEqualTo(Supply.STANDING);
+    }
+
+    @Test
     void reportsNoOverloadInSlowRoundsThatMakeTheEventLoopsLate() {
         runRounds(20_000, USUAL_ROUND_COUNT);
         fillWindow();

@@ -1,0 +1,141 @@
+package org.nauset.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nauset.consensus.message.Attestation;
+import org.nauset.consensus.port.TaskRunner;
+import org.nauset.simulator.cluster.ProcessTiming;
+import org.nauset.simulator.host.Host;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+
+/** Ten validators, so f = 3. The last one has one slow core for all of its workers. */
+class LoadSheddingClusterTest {
+    private static final int SLOW_INDEX = 9;
+    private static final List<Integer> FAULTY_INDEXES = List.of(0, 1, 2);
+    private static final List<Integer> HONEST_INDEXES = List.of(3, 4, 5, 6, 7, 8, 9);
+    private static final ProcessTiming SLOW_TIMING =
+            new ProcessTiming((scheduler, _) -> new OneCoreHost(scheduler, new ArrayDeque<>()), 0, 0, 0);
+
+    /** Runs one task at a time, in order. */
+    private record OneCoreHost(Host.Scheduler scheduler, Deque<Runnable> tasks) implements Host {
+        private static final long TASK_MICROS = 14_000;
+
+        @Override
+        public void scheduleStep(Runnable step) {
+            scheduler.scheduleAction(0, step);
+        }
+
+        @Override
+        public <T> void runTask(TaskRunner.Priority priority, Supplier<T> task, Consumer<T> onResult) {
+            tasks.add(() -> onResult.accept(task.get()));
+            if (tasks.size() == 1) {
+                scheduler.scheduleAction(TASK_MICROS, this::finishTask);
+            }
+        }
+
+        private void finishTask() {
+            tasks.element().run();
+            tasks.remove();
+            if (!tasks.isEmpty()) {
+                scheduler.scheduleAction(TASK_MICROS, this::finishTask);
+            }
+        }
+    }
+
+    private static ScriptedCluster startCluster(Consumer<ClusterScript> customizer) {
+        return new ScriptedCluster(script -> {
+            script.validatorCount = SLOW_INDEX + 1;
+            script.timingsByValidator = Map.of(SLOW_INDEX, SLOW_TIMING);
+            customizer.accept(script);
+        });
+    }
+
+    @Test
+    void slowValidatorThatEveryQuorumNeedsLeavesItsChecksToTheOthers() {
+        ScriptedCluster cluster = startCluster(_ -> {});
+        cluster.waitForHeight(3);
+        FAULTY_INDEXES.forEach(cluster::stopValidator);
+        cluster.runLoad(0, 400, HONEST_INDEXES);
+        long slowCount = countChecks(cluster, SLOW_INDEX);
+        long totalCount = countAllChecks(cluster);
+        long height = cluster.getReportedHeight();
+
+        cluster.runLoad(400, 200, HONEST_INDEXES);
+
+        assertThat(countChecks(cluster, SLOW_INDEX)).isEqualTo(slowCount);
+        assertThat(countAllChecks(cluster) - totalCount)
+                .as("f checks per envelope")
+                .isLessThan(3 * 220);
+        assertThat(cluster.getReportedHeight() - height).isGreaterThan(35);
+    }
+
+    @Test
+    void slowValidatorLeavesTheChecksOfAnUnattestedFloodToTheOthers() {
+        ScriptedCluster cluster = startCluster(script -> script.lies = List.of(
+                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD_INSTRUCTIONS, FAULTY_INDEXES, 2),
+                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.WITHHOLD_ATTESTATIONS, FAULTY_INDEXES, 2)));
+        cluster.runLoad(0, 400, HONEST_INDEXES);
+        long slowCount = countChecks(cluster, SLOW_INDEX);
+        long promptCount = countChecks(cluster, SLOW_INDEX - 1);
+
+        cluster.runLoad(400, 200, HONEST_INDEXES);
+
+        assertThat(countChecks(cluster, SLOW_INDEX - 1) - promptCount).isGreaterThan(1000);
+        assertThat(countChecks(cluster, SLOW_INDEX)).isEqualTo(slowCount);
+    }
+
+    @Test
+    void equallySlowValidatorsAllKeepChecking() {
+        ScriptedCluster cluster = startCluster(script -> script.timing = SLOW_TIMING);
+        cluster.runLoad(0, 400, HONEST_INDEXES);
+        List<Long> counts = HONEST_INDEXES.stream()
+                .map(index -> countChecks(cluster, index))
+                .toList();
+
+        cluster.runLoad(400, 200, HONEST_INDEXES);
+
+        assertThat(HONEST_INDEXES)
+                .filteredOn(index -> countChecks(cluster, index) == counts.get(HONEST_INDEXES.indexOf(index)))
+                .isEmpty();
+    }
+
+    @Test
+    void reconnectedValidatorReceivesTheAttestationsOfOpenUnits() {
+        ScriptedCluster cluster = startCluster(script -> script.timingsByValidator = Map.of());
+        cluster.runLoad(0, 100, HONEST_INDEXES);
+        cluster.pauseRounds();
+        cluster.runFor(500);
+        cluster.stopValidator(0);
+        List<Integer> attesters = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.recipient() == 0 && delivery.message() instanceof Attestation) {
+                attesters.add(delivery.sender());
+            }
+        });
+
+        cluster.startValidator(0);
+        cluster.runFor(1000);
+
+        assertThat(attesters).hasSizeGreaterThan(FAULTY_INDEXES.size());
+    }
+
+    private static long countChecks(ScriptedCluster cluster, int index) {
+        return cluster.getStatus(index).verifiedSignatureCount();
+    }
+
+    private static long countAllChecks(ScriptedCluster cluster) {
+        return IntStream.rangeClosed(FAULTY_INDEXES.size(), SLOW_INDEX)
+                .mapToLong(index -> countChecks(cluster, index))
+                .sum();
+    }
+}

@@ -4,13 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.message.VerifiedUnit;
 import org.nauset.consensus.ordering.OrderingHistory;
 
 /**
  * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
- * window for its own units, and one for those that it relays, so liars cannot fill the window of an honest peer's own units. Sizes
- * are in reference units; see {@link SizeScale}.
+ * window for its own units, and one for those that it relays, so liars cannot fill the window of an honest peer's own units. The
+ * {@link ParentPolicy} gives each unit its size.
  */
 public final class SenderWindows {
     private static final int WINDOW_SIZE = 8;
@@ -34,11 +33,9 @@ public final class SenderWindows {
 
     private final CoreContext context;
     private final OrderingHistory history;
-    private final UnitClassifier classifier;
     private final List<Window> windows;
 
-    SenderWindows(CoreContext context, OrderingHistory history, UnitClassifier classifier) {
-        this.classifier = classifier;
+    SenderWindows(CoreContext context, OrderingHistory history) {
         this.context = context;
         this.history = history;
         windows = Stream.generate(Window::new)
@@ -55,16 +52,13 @@ public final class SenderWindows {
         return isFull(windows.get(2 * sender), WINDOW_SIZE) || isFull(windows.get(2 * sender + 1), WINDOW_SIZE);
     }
 
-    /** Returns false if unit must be dropped. */
-    boolean offerUnit(int sender, VerifiedUnit unit) {
-        UnitSize size =
-                new UnitSize(unit.unit().payload().getLength(), unit.envelopes().size());
-        int creator = unit.getReference().creator();
+    /** Returns false if a unit that is not small must be dropped. */
+    boolean offerUnit(int sender, int creator, double size) {
         Window window = getWindow(sender, creator);
-        if (classifier.isSmall(size) || !isFull(window, WINDOW_SIZE)) {
+        if (!isFull(window, WINDOW_SIZE)) {
             return true;
         }
-        window.droppedSize += classifier.computeWeight(size);
+        window.droppedSize += size;
         // An honest creator stops at its own window. One that sends a second window would fill the downlink.
         long nowMillis = context.getNowMillis();
         if (sender == creator && window.droppedSize > WINDOW_SIZE && nowMillis >= window.pauseEndMillis) {
@@ -74,11 +68,11 @@ public final class SenderWindows {
         return false;
     }
 
-    void chargeUnit(UnitState state) {
+    void chargeUnit(UnitState state, double size) {
         if (!history.isOrdered(state.getReference())) {
             Window window = getWindow(
                     state.unit.getArrival().sourcePeer(), state.getReference().creator());
-            window.charges.add(new Charge(state, classifier.computeWeight(state.size), history.getHeight()));
+            window.charges.add(new Charge(state, size, history.getHeight()));
             window.chargedMillis = context.getNowMillis();
         }
     }
@@ -96,7 +90,9 @@ public final class SenderWindows {
     private boolean isFull(Window window, int windowSize) {
         double usedSize = 0;
         for (Charge charge : window.charges) {
-            if (charge.state().awaitsQuorum() || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
+            if (charge.state().isDeferred
+                    || charge.state().awaitsQuorum()
+                    || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
                 usedSize += charge.size();
             }
         }

@@ -23,6 +23,7 @@ import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.FetchReply;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
@@ -58,6 +59,7 @@ public final class FetchServer {
     private final AlertSender alertSender;
     private final AlertCertificates certificates;
     private final CorePorts ports;
+    private final UnitEncoder encoder;
     /** Each peer's latest request; an honest peer has only one open. */
     private final Map<Integer, FetchRequest> waitingRequests = new TreeMap<>();
 
@@ -65,7 +67,13 @@ public final class FetchServer {
 
     private final ServingBudget budget;
 
-    public FetchServer(CoreContext context, UnitGraph graph, AlertSender alertSender, AlertCertificates certificates) {
+    public FetchServer(
+            CoreContext context,
+            UnitGraph graph,
+            AlertSender alertSender,
+            AlertCertificates certificates,
+            UnitEncoder encoder) {
+        this.encoder = encoder;
         this.graph = graph;
         this.alertSender = alertSender;
         this.certificates = certificates;
@@ -73,7 +81,7 @@ public final class FetchServer {
         ports = context.ports();
         budget = new ServingBudget(
                 context.getValidatorCount(), ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
-        pusher = new UnitPusher(context, graph, alertSender, budget);
+        pusher = new UnitPusher(context, graph, alertSender, budget, encoder);
     }
 
     public void handleRequest(int peer, FetchRequest request) {
@@ -238,8 +246,9 @@ public final class FetchServer {
                 ports.network().send(peer, certificate);
                 sentBytes += certificate.encode().getLength();
             }
-            ports.network().send(peer, new UnitMessage(unit.getStrongParentDigests(), graph.loadUnit(unit)));
-            sentBytes += unit.getPayloadBytes() + UNIT_COST_BYTES;
+            PeerMessage message = encoder.createUnitMessage(peer, unit, unit.getStrongParentDigests());
+            ports.network().send(peer, message);
+            sentBytes += (message instanceof UnitMessage ? unit.getPayloadBytes() : 0) + UNIT_COST_BYTES;
         }
 
         /**

@@ -1,7 +1,9 @@
 package org.nauset.consensus.fetch;
 
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.nauset.consensus.fork.AlertSender;
 import org.nauset.consensus.fork.ForkAnnouncer;
 import org.nauset.consensus.message.AlertCertificate;
 import org.nauset.consensus.message.FetchReply;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RelaySubscription;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.protocol.encoding.Bytes;
@@ -39,11 +42,14 @@ final class UnitPusher {
     private final UnitGraph graph;
     private final AlertSender alertSender;
     private final ServingBudget budget;
+    private final UnitEncoder encoder;
     private final List<BitSet> subscribersByCreator;
     /** The peers that were sent a variant and have not requested it since. */
     private final NavigableMap<UnitReference, BitSet> recipientsByVariant = new TreeMap<>();
 
-    UnitPusher(CoreContext context, UnitGraph graph, AlertSender alertSender, ServingBudget budget) {
+    UnitPusher(
+            CoreContext context, UnitGraph graph, AlertSender alertSender, ServingBudget budget, UnitEncoder encoder) {
+        this.encoder = encoder;
         this.alertSender = alertSender;
         this.context = context;
         this.graph = graph;
@@ -69,9 +75,10 @@ final class UnitPusher {
         if (peers.isEmpty() || !graph.isCached(unit)) {
             return;
         }
-        UnitMessage message = new UnitMessage(List.of(), graph.loadUnit(unit));
-        Bytes encoded = message.encode();
+        Map<PeerMessage.Type, Bytes> encodings = new EnumMap<>(PeerMessage.Type.class);
         for (int peer = peers.nextSetBit(0); peer >= 0; peer = peers.nextSetBit(peer + 1)) {
+            PeerMessage message = encoder.createUnitMessage(peer, unit, List.of());
+            Bytes encoded = encodings.computeIfAbsent(message.getType(), _ -> message.encode());
             if (peer != unit.getArrival().sourcePeer() && tryChargePeer(peer, encoded.getLength())) {
                 context.ports().network().sendEncoded(peer, message, encoded);
                 if (alertSender.linksForker(unit)) {

@@ -43,7 +43,7 @@ public final class VerifiedMessage {
         return Objects.requireNonNull(unit);
     }
 
-    /** Only for a {@link PipelinedPayload}. */
+    /** Only for a {@link PipelinedPayload} or a {@link StagedPayload}. */
     public VerifiedPayload getPayload() {
         return Objects.requireNonNull(payload);
     }

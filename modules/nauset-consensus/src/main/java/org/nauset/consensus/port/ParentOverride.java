@@ -19,4 +19,9 @@ public interface ParentOverride {
     default boolean ignoresAcknowledgements() {
         return false;
     }
+
+    /** False only in the lab: from protocol version 5 on, each payload goes straight into its unit. */
+    default boolean stagesPayloads() {
+        return !ignoresAcknowledgements();
+    }
 }

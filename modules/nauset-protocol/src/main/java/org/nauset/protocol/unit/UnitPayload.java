@@ -85,6 +85,18 @@ public final class UnitPayload {
                 : timestampMillis + readClockLeadMillis(reader);
     }
 
+    /** Returns payload, which must be valid, not empty and in {@link WireFormat#V4}, with another lead of the clock. */
+    public static Bytes replaceClockLead(Bytes payload, long clockLeadMillis) {
+        ByteReader reader = new ByteReader(payload);
+        WireFormat format = WireFormat.readPrefix(reader);
+        return readClockLeadMillis(reader) == clockLeadMillis
+                ? payload
+                : format.writePrefix(new ByteWriter(payload.getLength()))
+                        .writeLong(clockLeadMillis)
+                        .writeFixedBytes(reader.readFixedBytes(reader.getRemainingBytes()))
+                        .toBytes();
+    }
+
     /** Returns the bytes that claim to be the control record of payload, which must be valid, or null. */
     public static @Nullable Bytes findRecordFrame(Bytes payload) {
         ByteReader reader = new ByteReader(payload);

@@ -2,6 +2,8 @@ package org.nauset.simulator.cluster;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.AlertCertificate;
@@ -9,16 +11,20 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.ForkProofMessage;
+import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.PipelinedHeader;
 import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.RecoveryReply;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.consensus.staging.StagingLimits;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.encoding.Bytes;
@@ -53,6 +59,7 @@ final class ProcessMonitor {
 
     private long maxRetainedUnitCount;
     private @Nullable CoreStatus status;
+    private final NavigableMap<Long, Bytes> stagedPayloads = new TreeMap<>();
     private Bytes pipelinedPayload = Bytes.EMPTY;
     private long replayedOwnRound;
     private long reportedHeight;
@@ -87,6 +94,12 @@ final class ProcessMonitor {
                                 unit.getReference(),
                                 unit.getHeader().strongParentCreators(),
                                 unit.getHeader().weakParents());
+            case StagedPayload staged ->
+                "STAGED_PAYLOAD creator=" + staged.creator() + " round=" + staged.round() + " bytes="
+                        + staged.payload().getLength();
+            case StagedUnit staged ->
+                "STAGED_UNIT " + staged.header().getReference() + " stagedRound="
+                        + staged.key().round();
             case PipelinedPayload(Bytes payload) -> "PIPELINED_PAYLOAD bytes=" + payload.getLength();
             case BlockReply reply ->
                 "BLOCK_REPLY heights="
@@ -272,6 +285,18 @@ final class ProcessMonitor {
                 context.coverage().incrementCount("pipelined_units");
                 checkSentMessage(new UnitMessage(List.of(), new Unit(header, pipelinedPayload)));
             }
+            case StagedPayload staged
+            when staged.creator() == committeeIndex -> {
+                stagedPayloads.put(staged.round(), staged.payload());
+                stagedPayloads
+                        .headMap(stagedPayloads.lastKey() - 2L * StagingLimits.MAX_AGE_ROUNDS)
+                        .clear();
+            }
+            case StagedPayload _ -> context.coverage().incrementCount("relayed_payloads");
+            case StagedUnit staged -> checkStagedUnit(staged);
+            case PayloadVotes votes
+            when votes.votes().stream().anyMatch(vote -> vote.hasFlag(PayloadVotes.UNIT)) ->
+                context.coverage().incrementCount("unit_votes");
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share ->
                 cluster.ledger.checkShare(index, checkers.committee().epoch(), share.height(), share.headerDigest());
@@ -282,6 +307,20 @@ final class ProcessMonitor {
                         .incrementCount(request.firstEntryIndex() > 0 ? "partial_block_requests" : "block_requests");
             default -> {}
         }
+    }
+
+    /** An own unit's broadcast is checked with its payload. */
+    private void checkStagedUnit(StagedUnit staged) {
+        Bytes payload = stagedPayloads.get(staged.key().round());
+        if (staged.key().creator() != committeeIndex
+                || payload == null
+                || !staged.strongParentDigests().isEmpty()) {
+            checkSentHeader(staged.header());
+            return;
+        }
+        context.coverage().incrementCount("staged_units");
+        checkSentMessage(new UnitMessage(
+                List.of(), new Unit(staged.header(), UnitPayload.replaceClockLead(payload, staged.clockLeadMillis()))));
     }
 
     private void checkSignatures(Unit unit) {

@@ -18,6 +18,8 @@ import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PipelinedHeader;
 import org.nauset.consensus.message.PipelinedPayload;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
@@ -154,7 +156,8 @@ public final class LimitedCpuHost implements Host {
                                                 * unit.strongParentDigests().size())
                                 / BYTES_PER_MICROSECOND;
             case PipelinedPayload pipelined -> pipelined.payload().getLength() / BYTES_PER_MICROSECOND;
-            case PipelinedHeader _ -> CostMeter.ED25519_MICROS;
+            case StagedPayload staged -> staged.payload().getLength() / BYTES_PER_MICROSECOND;
+            case PipelinedHeader _, StagedUnit _ -> CostMeter.ED25519_MICROS;
             case ForkProofMessage _ -> 2 * CostMeter.ED25519_MICROS;
             default -> 0;
         };

@@ -23,6 +23,8 @@ import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PipelinedHeader;
 import org.nauset.consensus.message.PipelinedPayload;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreSettings;
@@ -40,6 +42,7 @@ import org.nauset.protocol.genesis.ClientIdentity;
 import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.simulator.cluster.SimulatedCluster;
 import org.nauset.simulator.cluster.SimulatedProcess;
 import org.nauset.simulator.cluster.SimulatedValidator;
@@ -70,6 +73,7 @@ final class ScriptedCluster {
 
     final ClusterKeys keys;
     final SimulatedCluster simulation;
+    private final Map<Long, Bytes> stagedPayloads = new HashMap<>();
     private final SimulationContext context;
     private final Map<Integer, ByzantinePeer> byzantinePeers = new TreeMap<>();
     private final long[] roundLimits;
@@ -381,6 +385,17 @@ final class ScriptedCluster {
                 } else if (message instanceof PipelinedHeader(SignedHeader header)) {
                     message = new UnitMessage(
                             List.of(), new Unit(header, pipelinedPayloads.getOrDefault(peerIndex, Bytes.EMPTY)));
+                } else if (message instanceof StagedPayload staged) {
+                    stagedPayloads.put(verified.getPayload().digest().word0(), staged.payload());
+                } else if (message instanceof StagedUnit staged) {
+                    Bytes payload = stagedPayloads.get(staged.key().digestPrefix());
+                    message = new UnitMessage(
+                            staged.strongParentDigests(),
+                            new Unit(
+                                    staged.header(),
+                                    payload == null
+                                            ? Bytes.EMPTY
+                                            : UnitPayload.replaceClockLead(payload, staged.clockLeadMillis())));
                 }
                 Delivery delivery = new Delivery(peerIndex, index, message);
                 if (dropFilter.test(delivery)) {

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PipelinedHeader;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
@@ -63,6 +64,8 @@ final class StageTimer extends ForwardingPeerNetwork {
             recordBroadcast(unitMessage.unit().getHeader());
         } else if (message instanceof PipelinedHeader pipelined) {
             recordBroadcast(pipelined.header().getHeader());
+        } else if (message instanceof StagedUnit staged) {
+            recordBroadcast(staged.header().getHeader());
         }
     }
 

@@ -1,0 +1,349 @@
+package org.nauset.consensus.acknowledgement;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.SlotTable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ledger.ClientRegistry;
+import org.nauset.consensus.message.PayloadKey;
+import org.nauset.consensus.message.PayloadRequest;
+import org.nauset.consensus.message.PayloadVotes;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.consensus.message.VerifiedUnit;
+import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.consensus.staging.PayloadCost;
+import org.nauset.consensus.staging.PayloadPacer;
+import org.nauset.consensus.staging.StagedPayloads;
+import org.nauset.consensus.staging.StagingLimits;
+import org.nauset.consensus.staging.VoteSender;
+import org.nauset.protocol.encoding.Digest;
+
+/**
+ * The policy from protocol version 5 on: a unit that is not small is linkable only once a quorum has confirmed its staged payload or,
+ * failing that, the unit itself. See docs/protocol.md#staged-payloads and journal/staged-payloads.md.
+ */
+public final class ConfirmedParents implements ParentPolicy {
+    /** In a {@link SenderWindows window}, a full unit counts as so many. Honest validators send few that are not confirmed. */
+    private static final int FULL_UNIT_WEIGHT = 4;
+
+    /** After a round has lacked only such units for this long, those whose confirmation another unit has used are linked. */
+    private static final long REUSE_TIMEOUT_MILLIS = 100;
+
+    /** What this policy needs from the rest of the core. The constructor calls none of these. */
+    public interface Callbacks {
+        long getClusterHeight();
+
+        boolean isFaulty(int creator);
+
+        /** False while this validator checks no envelope before it is ordered. */
+        boolean isChecking();
+
+        /**
+         * Called at most once for a unit, when it is released.
+         *
+         * @param isChecked true if this validator has found all of its signatures valid
+         */
+        void handleReleasedUnit(AdmittedUnit unit, boolean isChecked);
+
+        void handleLinkableUnit(AdmittedUnit unit);
+
+        /** A unit has arrived in two parts. */
+        void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit);
+    }
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final OrderingHistory history;
+    private final Callbacks callbacks;
+    private final VoteSender sender;
+    private final PayloadPacer pacer;
+    private final StagedPayloads payloads;
+    private final StagingLimits limits;
+    private final LinkableUnits linkableUnits;
+    private final SenderWindows windows;
+    private final SlotTable<UnitVote> votes;
+    private final Set<UnitVote> deferredUnits = new LinkedHashSet<>();
+    private long examinedHeight;
+    private long examinedQuorumRound;
+    private long reuseDeadlineMillis = Long.MAX_VALUE;
+
+    public ConfirmedParents(
+            CoreContext context,
+            UnitGraph graph,
+            OrderingHistory history,
+            ClientRegistry registry,
+            Callbacks callbacks) {
+        this.context = context;
+        this.graph = graph;
+        this.history = history;
+        this.callbacks = callbacks;
+        sender = new VoteSender(context);
+        pacer = new PayloadPacer(context, registry, callbacks::isChecking);
+        payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
+        limits = payloads.getLimits();
+        linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
+        windows = new SenderWindows(context, history);
+        votes = new SlotTable<>(context.getValidatorCount());
+    }
+
+    public StagedPayloads getPayloads() {
+        return payloads;
+    }
+
+    @Override
+    public boolean hasWindowCapacity(int peer, VerifiedUnit unit) {
+        PayloadCost cost = new PayloadCost(
+                unit.unit().payload().getLength(), unit.envelopes().size(), unit.instructionCount());
+        return limits.isSmall(cost)
+                || !hasFullWindow(peer)
+                || payloads.isExpected(unit.unit().getHeader(), StagedPayloads.computeStagedDigest(unit.unit()))
+                || windows.offerUnit(peer, unit.getReference().creator(), computeWeight(cost));
+    }
+
+    @Override
+    public boolean hasFullWindow(int peer) {
+        return !isLagging() && windows.hasFullWindow(peer);
+    }
+
+    @Override
+    public void handleAdmittedUnit(AdmittedUnit unit) {
+        UnitState state =
+                new UnitState(unit, new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount()), false, false);
+        PayloadCost cost = PayloadCost.computeForUnit(unit);
+        if (limits.isSmall(cost) || unit.isCertified()) {
+            linkableUnits.addUnit(state);
+            callbacks.handleReleasedUnit(unit, false);
+            return;
+        }
+        state.isDeferred = true;
+        linkableUnits.addUnit(state);
+        UnitVote vote = new UnitVote(
+                context,
+                graph,
+                sender,
+                state,
+                unit.getClockMillis() == unit.getHeader().timestampMillis()
+                        ? unit.getHeader().payloadDigest()
+                        : StagedPayloads.computeStagedDigest(graph.loadUnit(unit)));
+        votes.addValue(unit.getReference().round(), vote.getCreator(), vote);
+        deferredUnits.add(vote);
+        claimConfirmation(vote);
+        if (state.isDeferred) {
+            windows.chargeUnit(state, computeWeight(cost));
+        }
+        if (vote.getCreator() == context.getOwnIndex()
+                || context.cluster().getParameters().gcDepth() < AcknowledgementHandler.MIN_GC_DEPTH
+                || context.ports().parentOverride().ignoresAcknowledgements()) {
+            releaseUnit(vote);
+        }
+    }
+
+    @Override
+    public void handleMessage(int peer, VerifiedMessage verified) {
+        switch (verified.getMessage()) {
+            case StagedPayload message -> payloads.handlePayload(peer, message, verified.getPayload());
+            case StagedUnit message -> payloads.handleUnit(peer, message);
+            case PayloadRequest request -> payloads.handleRequest(peer, request);
+            case PayloadVotes message -> handleVotes(peer, message);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void handlePeerConnected(int peer) {
+        payloads.repeatVotes(peer);
+    }
+
+    @Override
+    public long runStep() {
+        if (history.getHeight() != examinedHeight) {
+            examinedHeight = history.getHeight();
+            linkableUnits.retryAllUnits();
+            windows.releaseCharges();
+        }
+        long deadlineMillis = Long.MAX_VALUE;
+        for (UnitVote vote : List.copyOf(deferredUnits)) {
+            deadlineMillis = Math.min(deadlineMillis, queryIfDue(vote));
+        }
+        deadlineMillis = Math.min(deadlineMillis, pacer.passDuePayloads());
+        deferredUnits.stream().filter(UnitVote::hasQuorum).toList().forEach(this::releaseUnit);
+        return Math.min(deadlineMillis, Math.min(releaseReusingUnitsIfNeeded(), payloads.sendRequests()));
+    }
+
+    @Override
+    public void sendAcknowledgements() {
+        sender.broadcastVotes();
+    }
+
+    @Override
+    public void pruneBelowFloor() {
+        linkableUnits.retryAllUnits();
+        windows.releaseCharges();
+        votes.removeBelow(graph.getFloor());
+        payloads.closeSlots();
+        pacer.releaseCharges();
+    }
+
+    @Override
+    public PeerMessage createUnitMessage(int peer, AdmittedUnit unit, List<Digest> strongParentDigests) {
+        return limits.isSmall(PayloadCost.computeForUnit(unit))
+                ? new UnitMessage(strongParentDigests, graph.loadUnit(unit))
+                : payloads.createUnitMessage(peer, unit, strongParentDigests);
+    }
+
+    @Override
+    public LinkableUnits getLinkableUnits() {
+        return linkableUnits;
+    }
+
+    @Override
+    public SenderWindows getWindows() {
+        return windows;
+    }
+
+    @Override
+    public long getRequestCount() {
+        return payloads.getRequestCount();
+    }
+
+    @Override
+    public long getVerifiedSignatureCount() {
+        return pacer.getVerifiedSignatureCount();
+    }
+
+    private boolean isLagging() {
+        return callbacks.getClusterHeight() > history.getHeight() + AcknowledgementHandler.MAX_CURRENT_LAG_HEIGHTS;
+    }
+
+    private double computeWeight(PayloadCost cost) {
+        return FULL_UNIT_WEIGHT * limits.computeFraction(cost);
+    }
+
+    private void handleVotes(int peer, PayloadVotes message) {
+        List<PayloadVotes.Vote> answers = new ArrayList<>();
+        for (PayloadVotes.Vote received : message.votes()) {
+            PayloadKey key = received.key();
+            if (!received.hasFlag(PayloadVotes.UNIT)) {
+                payloads.handleVote(peer, received);
+                continue;
+            }
+            for (UnitVote vote : votes.getValues(key.round(), key.creator())) {
+                if (vote.createKey().equals(key)) {
+                    vote.addVote(peer, received.flags());
+                    if (received.hasFlag(PayloadVotes.QUERY) && vote.getOwnFlags() != PayloadVotes.UNIT) {
+                        answers.add(new PayloadVotes.Vote(key, vote.getOwnFlags()));
+                    }
+                }
+            }
+        }
+        sender.sendVotes(peer, answers);
+    }
+
+    private void claimConfirmation(UnitVote vote) {
+        vote.confirmation = payloads.claimConfirmation(vote.state.unit, vote.stagedDigest);
+        if (vote.confirmation == StagedPayloads.Confirmation.VALID
+                || vote.confirmation == StagedPayloads.Confirmation.CHECKED) {
+            releaseUnit(vote);
+        }
+    }
+
+    private void releaseUnit(UnitVote vote) {
+        if (deferredUnits.remove(vote)) {
+            vote.confirmOnQuery();
+            linkableUnits.releaseUnit(vote.state);
+            callbacks.handleReleasedUnit(vote.state.unit, vote.isChecked());
+        }
+    }
+
+    /** Returns when to call it again. */
+    private long queryIfDue(UnitVote vote) {
+        if (!vote.isOpen() || history.isOrdered(vote.getReference())) {
+            releaseUnit(vote);
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowMillis() >= vote.getQueryMillis()) {
+            if (!vote.hasQueried()) {
+                pacer.addPayload(vote);
+            }
+            vote.sendQuery(context.getNowMillis());
+        }
+        return vote.getQueryMillis();
+    }
+
+    /**
+     * Of two units with one payload, each honest validator links the one that it admits first. Waiting for the other's turn at the pacer
+     * could then stop the rounds for seconds.
+     */
+    private long releaseReusingUnitsIfNeeded() {
+        long quorumRound = linkableUnits.getQuorumRound();
+        boolean isBlocked =
+                graph.getQuorumRound() > quorumRound && deferredUnits.stream().anyMatch(this::isReusing);
+        if (!isBlocked || quorumRound > examinedQuorumRound) {
+            examinedQuorumRound = quorumRound;
+            reuseDeadlineMillis = Long.MAX_VALUE;
+        }
+        if (isBlocked) {
+            long nextMillis = context.getNowMillis() + REUSE_TIMEOUT_MILLIS;
+            if (context.getNowMillis() >= reuseDeadlineMillis) {
+                reuseDeadlineMillis = nextMillis;
+                new QuorumSearch(context, linkableUnits, state -> isReusing(findVote(state)))
+                        .findDeferredUnits(
+                                Math.max(quorumRound, graph.getCertifiedHeight()) + 1, graph.getQuorumRound())
+                        .forEach(state -> {
+                            payloads.recordReuse(state.getReference().creator());
+                            releaseUnit(Objects.requireNonNull(findVote(state)));
+                        });
+            }
+            reuseDeadlineMillis = Math.min(reuseDeadlineMillis, nextMillis);
+        }
+        return reuseDeadlineMillis;
+    }
+
+    private @Nullable UnitVote findVote(UnitState state) {
+        return votes.findValue(state.getReference(), UnitVote::getReference);
+    }
+
+    private boolean isReusing(@Nullable UnitVote vote) {
+        return vote != null && vote.confirmation == StagedPayloads.Confirmation.USED;
+    }
+
+    private final class PayloadCallbacks implements StagedPayloads.Callbacks {
+        @Override
+        public long getClusterHeight() {
+            return callbacks.getClusterHeight();
+        }
+
+        @Override
+        public boolean isLagging() {
+            return ConfirmedParents.this.isLagging();
+        }
+
+        @Override
+        public boolean isFaulty(int creator) {
+            return callbacks.isFaulty(creator);
+        }
+
+        @Override
+        public void handleConfirmedPayload(int creator) {
+            deferredUnits.stream()
+                    .filter(vote -> vote.getCreator() == creator)
+                    .toList()
+                    .forEach(ConfirmedParents.this::claimConfirmation);
+        }
+
+        @Override
+        public void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit) {
+            callbacks.receiveUnit(peer, message, unit);
+        }
+    }
+}

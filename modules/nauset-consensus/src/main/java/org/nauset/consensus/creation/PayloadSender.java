@@ -1,0 +1,49 @@
+package org.nauset.consensus.creation;
+
+import java.util.function.Supplier;
+import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.protocol.unit.Unit;
+
+/** Decides which own unit gets which envelopes, and broadcasts units and payloads. The epoch's protocol version selects the subclass. */
+public abstract class PayloadSender {
+    /**
+     * The own unit that is being created.
+     *
+     * @param isReserved it holds a record, nonces or a clock frame, and so no envelope
+     * @param isLimited the queue must keep its envelopes for now
+     * @param hasOmittedEnvelopes a block has omitted the envelopes at the head of the queue
+     * @param addedIntervalMillis by how much a high load has lengthened the round interval. Copies leave in that time without delaying
+     *     a round.
+     */
+    record NextUnit(
+            long round,
+            UnitTime time,
+            boolean isReserved,
+            boolean isLimited,
+            boolean hasOmittedEnvelopes,
+            long addedIntervalMillis) {}
+
+    public abstract void handlePeerConnected(int peer);
+
+    /** Returns when to call it again. */
+    public abstract long sendPayloadIfDue();
+
+    /** Passes the envelopes that are in no unit yet to queue, oldest first. */
+    public abstract void endEpoch(EnvelopeQueue queue);
+
+    /** True if the next unit must wait, because its header must follow a payload. */
+    abstract boolean isSending();
+
+    /** The contents that have left the queue, and are in no unit yet. */
+    abstract int countStagedContents();
+
+    /**
+     * Returns the content of unit.
+     *
+     * @param queue removes envelopes from the queue, for unit or a later one. It is called at most once.
+     */
+    abstract UnitContent selectContent(NextUnit unit, Supplier<UnitContent> queue);
+
+    /** Call once unit is durable. */
+    abstract void broadcastUnit(Unit unit);
+}

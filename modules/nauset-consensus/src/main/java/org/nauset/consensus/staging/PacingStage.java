@@ -1,0 +1,172 @@
+package org.nauset.consensus.staging;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.port.Clock;
+
+/**
+ * Bounds one cost of the payloads that pass. Each creator has a window of twice the median creator's open cost, which f liars cannot
+ * raise above an honest one's. What exceeds it shares one pool at a fixed rate, by self-clocked fair queueing. So together, liars get
+ * two thirds of the cost of n median creators, plus the pool, and a busy honest creator gets at least an equal share of the pool.
+ */
+final class PacingStage {
+    private static final int MEDIAN_FACTOR = 2;
+
+    /** The pool's unused rate of this time is kept. */
+    private static final long BURST_MILLIS = 250;
+
+    /** What the pool does with a payload, one at a time. */
+    @FunctionalInterface
+    interface PoolWork {
+        void startWork(PacedPayload payload, Runnable completionHandler);
+    }
+
+    private static final class Charge {
+        final PacedPayload payload;
+        final int cost;
+        boolean isInWindow;
+
+        Charge(PacedPayload payload, int cost) {
+            this.payload = payload;
+            this.cost = cost;
+        }
+    }
+
+    private static final class Account {
+        final List<Charge> openCharges = new ArrayList<>();
+        final Deque<Charge> queue = new ArrayDeque<>();
+        long openCost;
+        long windowCost;
+
+        /** The virtual time at which the head of queue begins. */
+        double startTime;
+
+        double computeFinishTime() {
+            return startTime + queue.element().cost;
+        }
+    }
+
+    private final Clock clock;
+    private final ToIntFunction<PayloadCost> costGetter;
+    private final long minWindowCost;
+    private final double poolCostPerMillisecond;
+    private final PoolWork poolWork;
+    private final Consumer<PacedPayload> listener;
+    private final List<Account> accounts;
+    private final Set<Account> waitingAccounts = new LinkedHashSet<>();
+    private boolean hasChanged;
+    private boolean isPoolWorking;
+    private double virtualTime;
+    private double poolDueMillis = Double.NEGATIVE_INFINITY;
+
+    /** @param listener receives each added payload that still needs a vote, in each creator's order unless the pool works on one */
+    PacingStage(
+            CoreContext context,
+            ToIntFunction<PayloadCost> costGetter,
+            long minWindowCost,
+            double poolCostPerMillisecond,
+            PoolWork poolWork,
+            Consumer<PacedPayload> listener) {
+        clock = context.ports().clock();
+        this.costGetter = costGetter;
+        this.minWindowCost = minWindowCost;
+        this.poolCostPerMillisecond = poolCostPerMillisecond;
+        this.poolWork = poolWork;
+        this.listener = listener;
+        accounts =
+                Stream.generate(Account::new).limit(context.getValidatorCount()).toList();
+    }
+
+    void addPayload(PacedPayload payload) {
+        Account account = accounts.get(payload.getCreator());
+        Charge charge = new Charge(payload, costGetter.applyAsInt(payload.getCost()));
+        account.openCharges.add(charge);
+        account.openCost += charge.cost;
+        account.queue.add(charge);
+        if (waitingAccounts.add(account)) {
+            account.startTime = Math.max(account.startTime, virtualTime);
+        }
+        hasChanged = true;
+    }
+
+    /** Call when payloads may have closed. */
+    void releaseCharges() {
+        for (Account account : accounts) {
+            account.openCharges.removeIf(charge -> {
+                boolean isClosed = !charge.payload.isOpen();
+                account.openCost -= isClosed ? charge.cost : 0;
+                account.windowCost -= isClosed && charge.isInWindow ? charge.cost : 0;
+                return isClosed;
+            });
+        }
+        hasChanged = true;
+    }
+
+    /** Returns when to call it again, absent other input. */
+    long passDuePayloads() {
+        if (hasChanged && !waitingAccounts.isEmpty()) {
+            long windowCost = computeWindowCost();
+            waitingAccounts.removeIf(account -> !passWithinWindow(account, windowCost));
+        }
+        hasChanged = false;
+        long nowMillis = clock.getMonotonicMillis();
+        while (!waitingAccounts.isEmpty() && !isPoolWorking && nowMillis >= poolDueMillis) {
+            passThroughPool(
+                    Collections.min(waitingAccounts, Comparator.comparingDouble(Account::computeFinishTime)),
+                    nowMillis);
+        }
+        return waitingAccounts.isEmpty() || isPoolWorking ? Long.MAX_VALUE : (long) Math.ceil(poolDueMillis);
+    }
+
+    private long computeWindowCost() {
+        long[] openCosts = new long[accounts.size()];
+        Arrays.setAll(openCosts, creator -> accounts.get(creator).openCost);
+        Arrays.sort(openCosts);
+        return Math.max(minWindowCost, MEDIAN_FACTOR * openCosts[openCosts.length / 2]);
+    }
+
+    /** Returns true if a payload remains. */
+    private boolean passWithinWindow(Account account, long windowCost) {
+        for (Charge charge = account.queue.peek(); charge != null; charge = account.queue.peek()) {
+            if (charge.payload.needsVote()) {
+                if (account.windowCost + charge.cost > windowCost) {
+                    return true;
+                }
+                charge.isInWindow = true;
+                account.windowCost += charge.cost;
+                listener.accept(charge.payload);
+            }
+            account.queue.remove();
+        }
+        return false;
+    }
+
+    private void passThroughPool(Account account, long nowMillis) {
+        Charge charge = account.queue.remove();
+        if (account.queue.isEmpty()) {
+            waitingAccounts.remove(account);
+        }
+        if (charge.payload.needsVote()) {
+            account.startTime += charge.cost;
+            virtualTime = account.startTime;
+            poolDueMillis =
+                    Math.max(poolDueMillis, (double) (nowMillis - BURST_MILLIS)) + charge.cost / poolCostPerMillisecond;
+            isPoolWorking = true;
+            poolWork.startWork(charge.payload, () -> {
+                isPoolWorking = false;
+                listener.accept(charge.payload);
+            });
+        }
+    }
+}

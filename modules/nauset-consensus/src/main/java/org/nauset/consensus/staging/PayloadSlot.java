@@ -1,0 +1,59 @@
+package org.nauset.consensus.staging;
+
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.message.PayloadKey;
+import org.nauset.consensus.message.VerifiedPayload;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.UnitReference;
+
+/** What this validator knows about the payload that one creator has staged with one round. */
+final class PayloadSlot {
+    final int creator;
+    final long round;
+    final SlotVotes votes;
+
+    /** The creator's first payload, or the selected one. It is dropped once its unit is admitted or ordered. */
+    @Nullable
+    VerifiedPayload payload;
+
+    /** The part of its creator's window that payload uses. */
+    double windowFraction;
+
+    /** The creator has sent a payload, so it gets no vote for another. */
+    boolean isReceived;
+
+    /** The digest of a payload whose signatures this validator has all found valid. */
+    @Nullable
+    Digest checkedDigest;
+
+    /** A unit with payload that has arrived, and may still be pending. */
+    @Nullable
+    UnitReference receivedUnit;
+
+    /** The first admitted unit that has used the confirmation. */
+    @Nullable
+    AdmittedUnit unit;
+
+    boolean isConfirmed;
+    boolean isClosed;
+    long answeredMillis = Long.MIN_VALUE;
+
+    /** By peer, how often unit was sent without its payload. */
+    byte @Nullable [] headerCounts;
+
+    PayloadSlot(Committee committee, int creator, long round) {
+        this.creator = creator;
+        this.round = round;
+        votes = new SlotVotes(committee);
+    }
+
+    boolean hasPayload(long digestPrefix) {
+        return payload != null && payload.digest().word0() == digestPrefix;
+    }
+
+    PayloadKey createKey(long digestPrefix) {
+        return new PayloadKey(creator, round, digestPrefix);
+    }
+}

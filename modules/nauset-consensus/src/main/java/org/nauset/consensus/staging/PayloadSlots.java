@@ -1,0 +1,135 @@
+package org.nauset.consensus.staging;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.collection.SlotTable;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.PayloadKey;
+import org.nauset.consensus.message.VerifiedPayload;
+import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.UnitHeader;
+import org.nauset.protocol.unit.UnitPayload;
+
+/**
+ * The staged payloads in memory, and their slots. A payload that has got a vote is never evicted before its use or expiry, because a liar could
+ * otherwise have it confirmed, make its holders forget it, and leave its distribution to the one validator that gets its unit.
+ */
+final class PayloadSlots {
+    private final Committee committee;
+    private final UnitGraph graph;
+    private final OrderingHistory history;
+    private final StagingLimits limits;
+    private final SlotTable<PayloadSlot> slots;
+
+    /** The slots that have had a payload or a unit, until they close. */
+    private final Set<PayloadSlot> openSlots = new LinkedHashSet<>();
+
+    /** By creator, in full payloads. */
+    private final double[] windowSizes;
+
+    PayloadSlots(Committee committee, UnitGraph graph, OrderingHistory history, StagingLimits limits) {
+        this.committee = committee;
+        this.graph = graph;
+        this.history = history;
+        this.limits = limits;
+        slots = new SlotTable<>(committee.getValidatorCount());
+        windowSizes = new double[committee.getValidatorCount()];
+    }
+
+    /** Units at the floor can still use the confirmations of this round. */
+    long getLowestRound() {
+        return graph.getFloor() - StagingLimits.MAX_AGE_ROUNDS;
+    }
+
+    @Nullable
+    PayloadSlot findSlot(long round, int creator) {
+        return slots.findFirst(round, creator);
+    }
+
+    PayloadSlot getSlot(long round, int creator) {
+        PayloadSlot slot = findSlot(round, creator);
+        if (slot == null) {
+            slot = new PayloadSlot(committee, creator, round);
+            slots.addValue(round, creator, slot);
+        }
+        return slot;
+    }
+
+    /** Returns the newest slot whose confirmation could be valid for the unit of header, and that filter accepts. */
+    @Nullable
+    PayloadSlot findSlot(UnitHeader header, Predicate<PayloadSlot> filter) {
+        for (long round = header.round(); round >= header.round() - StagingLimits.MAX_AGE_ROUNDS; round--) {
+            PayloadSlot slot = findSlot(round, header.creator());
+            if (slot != null && filter.test(slot)) {
+                return slot;
+            }
+        }
+        return null;
+    }
+
+    Stream<PayloadSlot> streamOpenSlots() {
+        return openSlots.stream();
+    }
+
+    boolean hasFullWindow(int creator) {
+        return windowSizes[creator] >= StagingLimits.PEER_WINDOW_SIZE;
+    }
+
+    void storePayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
+        dropPayload(slot);
+        slot.payload = payload;
+        slot.windowFraction = limits.computeFraction(cost);
+        windowSizes[slot.creator] += slot.windowFraction;
+        openSlots.add(slot);
+    }
+
+    /** From now on, the DAG has the payload. */
+    void recordUse(PayloadSlot slot, AdmittedUnit unit) {
+        slot.unit = unit;
+        dropPayload(slot);
+        openSlots.add(slot);
+    }
+
+    /** Returns the encoded payload of key, or null. */
+    @Nullable
+    Bytes loadPayload(PayloadKey key) {
+        PayloadSlot slot = findSlot(key.round(), key.creator());
+        if (slot != null && slot.payload != null && slot.hasPayload(key.digestPrefix())) {
+            return slot.payload.encoded();
+        }
+        return slot != null
+                        && slot.unit != null
+                        && slot.votes.isSelected(key.digestPrefix())
+                        && slot.unit.getReference().round() >= graph.getFloor()
+                ? UnitPayload.replaceClockLead(graph.loadUnit(slot.unit).payload(), 0)
+                : null;
+    }
+
+    /** Call after the graph's floor has advanced, and before the history is pruned. */
+    void closeSlots() {
+        openSlots.removeIf(slot -> {
+            slot.isClosed = slot.round < getLowestRound()
+                    || (slot.unit != null
+                            ? slot.unit.isCertified()
+                                    || slot.unit.getReference().round() < graph.getFloor()
+                            : slot.receivedUnit != null && history.isOrdered(slot.receivedUnit));
+            if (slot.isClosed) {
+                dropPayload(slot);
+            }
+            return slot.isClosed;
+        });
+        slots.removeBelow(getLowestRound());
+    }
+
+    private void dropPayload(PayloadSlot slot) {
+        windowSizes[slot.creator] -= slot.windowFraction;
+        slot.windowFraction = 0;
+        slot.payload = null;
+    }
+}

@@ -1,0 +1,409 @@
+package org.nauset.consensus.staging;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.PayloadKey;
+import org.nauset.consensus.message.PayloadRequest;
+import org.nauset.consensus.message.PayloadVotes;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.VerifiedPayload;
+import org.nauset.consensus.message.VerifiedUnit;
+import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitHeader;
+import org.nauset.protocol.unit.UnitPayload;
+
+/** The core's entry point for staged payloads: it stores them, votes, fetches the withheld ones, and joins them with their units. */
+public final class StagedPayloads {
+    /** Payloads and votes are kept up to this many rounds above the highest known one. */
+    private static final int MAX_ROUNDS_AHEAD = 24;
+
+    /** How long the copy of a creator that delivers its payloads may take after a quorum has voted. */
+    private static final long COPY_TIMEOUT_MILLIS = 250;
+
+    /** A creator without a delivery in so many rounds is not expected to deliver. */
+    private static final int MAX_DELIVERY_GAP_ROUNDS = 8;
+
+    /** A creator's queries make this validator repeat a vote at most this often. */
+    private static final long MIN_ANSWER_INTERVAL_MILLIS = 400;
+
+    /** A creator that sends so many full payloads beyond its window would fill the downlink, and is not read for a while. */
+    private static final int MAX_DROPPED_SIZE = 2;
+
+    private static final long READ_PAUSE_MILLIS = 2000;
+
+    /** A creator whose payload was in two units gets no vote for so many rounds. */
+    private static final int REUSE_PENALTY_ROUNDS = 4096;
+
+    /** What a confirmation means for an admitted unit. */
+    public enum Confirmation {
+        NONE,
+        /** The unit may be linked. */
+        VALID,
+        /** It may be linked, and this validator has found all of its signatures valid. */
+        CHECKED,
+        /** Another unit has used it. */
+        USED
+    }
+
+    /** What staging needs from the rest of the core. The constructor calls none of these. */
+    public interface Callbacks {
+        long getClusterHeight();
+
+        /** True while this validator is so far behind that it has missed votes, and gets whole rounds from one peer. */
+        boolean isLagging();
+
+        boolean isFaulty(int creator);
+
+        void handleConfirmedPayload(int creator);
+
+        void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit);
+    }
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final PayloadPacer pacer;
+    private final VoteSender sender;
+    private final Callbacks callbacks;
+    private final StagingLimits limits;
+    private final PayloadSlots slots;
+    private final PayloadFetcher fetcher;
+    private final PayloadServer server;
+    private final StagedUnitDecoder decoder;
+
+    // These are by creator.
+    private final long[] deliveredRounds;
+    private final long[] penaltyEndRounds;
+    private final double[] droppedSizes;
+
+    public StagedPayloads(
+            CoreContext context,
+            UnitGraph graph,
+            OrderingHistory history,
+            PayloadPacer pacer,
+            VoteSender sender,
+            Callbacks callbacks) {
+        this.context = context;
+        this.graph = graph;
+        this.pacer = pacer;
+        this.sender = sender;
+        this.callbacks = callbacks;
+        Committee committee = context.cluster().getCommittee();
+        limits = new StagingLimits(committee);
+        slots = new PayloadSlots(committee, graph, history, limits);
+        fetcher = new PayloadFetcher(context);
+        server = new PayloadServer(context, graph, slots);
+        decoder = new StagedUnitDecoder(committee, server);
+        deliveredRounds = new long[context.getValidatorCount()];
+        penaltyEndRounds = new long[context.getValidatorCount()];
+        droppedSizes = new double[context.getValidatorCount()];
+    }
+
+    public StagingLimits getLimits() {
+        return limits;
+    }
+
+    /** Call once per round, when the broadcast of payload begins. */
+    public PayloadKey addOwnPayload(long round, VerifiedPayload payload, PayloadCost cost) {
+        PayloadSlot slot = slots.getSlot(round, context.getOwnIndex());
+        slots.storePayload(slot, payload, cost);
+        addOwnVote(slot, payload.digest().word0(), PayloadVotes.HELD);
+        return slot.createKey(payload.digest().word0());
+    }
+
+    public boolean isConfirmed(PayloadKey key) {
+        PayloadSlot slot = slots.findSlot(key.round(), key.creator());
+        return slot != null && slot.isConfirmed && slot.votes.isSelected(key.digestPrefix());
+    }
+
+    /** Makes the peers repeat their votes for an own payload, or request it. */
+    public void queryVotes(PayloadKey key) {
+        PayloadSlot slot = slots.findSlot(key.round(), key.creator());
+        if (slot != null) {
+            sender.addVote(key, slot.votes.getFlags(context.getOwnIndex(), key.digestPrefix()) | PayloadVotes.QUERY);
+        }
+    }
+
+    public void handlePayload(int peer, StagedPayload message, VerifiedPayload payload) {
+        PayloadCost cost = PayloadCost.computeForPayload(payload.encoded(), payload.envelopes());
+        if (limits.isSmall(cost)) {
+            return;
+        }
+        PayloadKey key = new PayloadKey(
+                message.creator(), message.round(), payload.digest().word0());
+        fetcher.removeFetch(key, peer);
+        if (isInRange(key.round())) {
+            PayloadSlot slot = slots.getSlot(key.round(), key.creator());
+            if (peer == key.creator()) {
+                deliveredRounds[peer] = Math.max(deliveredRounds[peer], key.round());
+            }
+            if (slot.votes.isSelected(key.digestPrefix())) {
+                storeSelectedPayload(slot, payload, cost);
+            } else if (peer == key.creator() && !slot.isReceived && !slot.votes.hasSelection()) {
+                offerPayload(slot, payload, cost);
+            }
+        }
+        decoder.removeHeaders(key, (source, header) -> completeUnit(source, header, payload));
+    }
+
+    public void handleVote(int peer, PayloadVotes.Vote vote) {
+        PayloadKey key = vote.key();
+        if (isInRange(key.round())) {
+            PayloadSlot slot = slots.getSlot(key.round(), key.creator());
+            addVote(slot, peer, key.digestPrefix(), vote.flags());
+            if (vote.hasFlag(PayloadVotes.QUERY) && peer == key.creator()) {
+                answerQuery(slot, key);
+            }
+        }
+    }
+
+    /** The peer may have restarted, or lost the messages of its last connection. */
+    public void repeatVotes(int peer) {
+        int ownIndex = context.getOwnIndex();
+        sender.sendVotes(
+                peer,
+                slots.streamOpenSlots()
+                        .map(slot -> {
+                            long digestPrefix = slot.votes.getVotedPrefix(ownIndex);
+                            return new PayloadVotes.Vote(
+                                    slot.createKey(digestPrefix), slot.votes.getFlags(ownIndex, digestPrefix));
+                        })
+                        .filter(vote -> vote.flags() != 0)
+                        .toList());
+    }
+
+    public void handleRequest(int peer, PayloadRequest request) {
+        server.handleRequest(peer, request.key());
+    }
+
+    public void handleUnit(int peer, StagedUnit message) {
+        PayloadKey key = message.key();
+        PayloadSlot slot = slots.findSlot(key.round(), key.creator());
+        AdmittedUnit admitted = graph.findUnit(message.header().getReference());
+        if (admitted != null) {
+            // The fetcher learns from second copies which creators and relays deliver.
+            VerifiedUnit unit = graph.findCachedUnit(admitted);
+            if (unit != null) {
+                callbacks.receiveUnit(peer, new UnitMessage(message.strongParentDigests(), unit.unit()), unit);
+            }
+        } else if (slot != null && slot.payload != null && slot.hasPayload(key.digestPrefix())) {
+            completeUnit(peer, message, slot.payload);
+        } else if (!graph.isSatisfied(message.header().getReference())
+                && !(callbacks.isLagging() && message.strongParentDigests().isEmpty())) {
+            awaitPayload(peer, message, slot);
+        }
+    }
+
+    /** Returns the digest under which the payload of unit, which is not small, would have been staged. */
+    public static Digest computeStagedDigest(Unit unit) {
+        return UnitPayload.readClockMillis(unit) == unit.getHeader().timestampMillis()
+                ? unit.getHeader().payloadDigest()
+                : UnitPayload.computeDigest(UnitPayload.replaceClockLead(unit.payload(), 0));
+    }
+
+    /** True if this validator has confirmed the payload of the unit of header, and no unit has used it. */
+    public boolean isExpected(UnitHeader header, Digest stagedDigest) {
+        return slots.findSlot(header, slot -> slot.unit == null && slot.votes.isSelected(stagedDigest.word0())) != null;
+    }
+
+    /** Gives an unused confirmation to unit, if there is one. */
+    public Confirmation claimConfirmation(AdmittedUnit unit, Digest stagedDigest) {
+        Predicate<PayloadSlot> isMatch = slot -> slot.isConfirmed && slot.votes.isSelected(stagedDigest.word0());
+        PayloadSlot slot = slots.findSlot(unit.getHeader(), isMatch.and(candidate -> candidate.unit == null));
+        if (slot != null) {
+            slots.recordUse(slot, unit);
+            fetcher.removeFetch(slot.createKey(stagedDigest.word0()), -1);
+            return stagedDigest.equals(slot.checkedDigest) ? Confirmation.CHECKED : Confirmation.VALID;
+        }
+        PayloadSlot holder = slots.findSlot(unit.getHeader(), candidate -> candidate.hasPayload(stagedDigest.word0()));
+        if (holder != null) {
+            holder.receivedUnit = unit.getReference();
+        }
+        return slots.findSlot(unit.getHeader(), isMatch) == null ? Confirmation.NONE : Confirmation.USED;
+    }
+
+    /** A round has needed a unit of creator whose confirmation was {@link Confirmation#USED}. */
+    public void recordReuse(int creator) {
+        penaltyEndRounds[creator] = graph.getQuorumRound() + REUSE_PENALTY_ROUNDS;
+    }
+
+    /** Returns the cheapest message that gives peer an admitted unit. */
+    public PeerMessage createUnitMessage(int peer, AdmittedUnit unit, List<Digest> strongParentDigests) {
+        return server.createUnitMessage(peer, unit, strongParentDigests);
+    }
+
+    /** Returns when to call it again, absent other input. */
+    public long sendRequests() {
+        return fetcher.sendRequests();
+    }
+
+    /** Call after the graph's floor has advanced, and before the history is pruned. */
+    public void closeSlots() {
+        slots.closeSlots();
+    }
+
+    public long getRequestCount() {
+        return fetcher.getRequestCount();
+    }
+
+    private boolean isInRange(long round) {
+        long reachedRound =
+                Math.max(graph.getHighestRound(), Math.min(callbacks.getClusterHeight(), graph.getCeiling()));
+        return round >= slots.getLowestRound() && round <= reachedRound + MAX_ROUNDS_AHEAD;
+    }
+
+    /** The windows of the f + 1 honest holders have bounded it. */
+    private void storeSelectedPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
+        if (slot.unit == null
+                && !slot.isClosed
+                && !slot.hasPayload(payload.digest().word0())) {
+            slots.storePayload(slot, payload, cost);
+        }
+    }
+
+    private void offerPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
+        int creator = slot.creator;
+        boolean isLiar = context.ports().parentOverride().ignoresAcknowledgements();
+        if (isLiar
+                || !(slots.hasFullWindow(creator)
+                        || callbacks.isFaulty(creator)
+                        || graph.getQuorumRound() < penaltyEndRounds[creator])) {
+            droppedSizes[creator] = 0;
+            slot.isReceived = true;
+            slots.storePayload(slot, payload, cost);
+            PacedSlot paced = new PacedSlot(slot, payload.digest(), cost);
+            if (isLiar) {
+                paced.voteHeld();
+            } else {
+                pacer.addPayload(paced);
+            }
+        } else if (slots.hasFullWindow(creator) && !callbacks.isLagging()) {
+            droppedSizes[creator] += limits.computeFraction(cost);
+            if (droppedSizes[creator] > MAX_DROPPED_SIZE) {
+                droppedSizes[creator] = 0;
+                context.ports().network().pauseReading(creator, READ_PAUSE_MILLIS);
+            }
+        }
+    }
+
+    private void addOwnVote(PayloadSlot slot, long digestPrefix, int flag) {
+        sender.addVote(slot.createKey(digestPrefix), flag);
+        addVote(slot, context.getOwnIndex(), digestPrefix, flag);
+    }
+
+    private void addVote(PayloadSlot slot, int voter, long digestPrefix, int flags) {
+        if (slot.votes.addVote(voter, digestPrefix, flags)) {
+            if (!slot.hasPayload(digestPrefix) && !callbacks.isLagging()) {
+                long deliveredRound = deliveredRounds[slot.creator];
+                boolean isInFlight =
+                        deliveredRound < slot.round && deliveredRound >= slot.round - MAX_DELIVERY_GAP_ROUNDS;
+                fetcher.addFetch(
+                        slot.createKey(digestPrefix), slot.votes.copyHolders(), isInFlight ? COPY_TIMEOUT_MILLIS : 0);
+            }
+            addOwnVote(slot, digestPrefix, PayloadVotes.CONFIRMED);
+        } else if (!slot.isConfirmed && slot.votes.hasQuorum()) {
+            slot.isConfirmed = true;
+            callbacks.handleConfirmedPayload(slot.creator);
+        }
+    }
+
+    private void answerQuery(PayloadSlot slot, PayloadKey key) {
+        if (context.getNowMillis() < slot.answeredMillis + MIN_ANSWER_INTERVAL_MILLIS || slot.isClosed) {
+            return;
+        }
+        slot.answeredMillis = context.getNowMillis();
+        int flags = slot.votes.getFlags(context.getOwnIndex(), key.digestPrefix());
+        if (flags != 0) {
+            sender.addVote(key, flags);
+        } else if (!slot.isReceived && !slots.hasFullWindow(key.creator())) {
+            context.ports().network().send(key.creator(), new PayloadRequest(key));
+        }
+    }
+
+    /** Without votes, only the header's sender is asked, so a false header costs no other peer anything. */
+    private void awaitPayload(int peer, StagedUnit message, @Nullable PayloadSlot slot) {
+        PayloadKey key = message.key();
+        BitSet sources = slot != null && slot.unit == null && slot.votes.isSelected(key.digestPrefix())
+                ? slot.votes.copyHolders()
+                : new BitSet();
+        sources.set(peer);
+        fetcher.addFetch(key, sources, 0);
+        PayloadKey displacedKey = decoder.addHeader(peer, message);
+        if (displacedKey != null) {
+            fetcher.removeFetch(displacedKey, -1);
+        }
+    }
+
+    private void completeUnit(int peer, StagedUnit message, VerifiedPayload payload) {
+        VerifiedUnit unit = decoder.completeUnit(peer, message, payload);
+        if (unit != null) {
+            PayloadSlot slot =
+                    slots.findSlot(message.key().round(), message.key().creator());
+            if (slot != null && slot.hasPayload(message.key().digestPrefix())) {
+                slot.receivedUnit = unit.getReference();
+            }
+            callbacks.receiveUnit(peer, new UnitMessage(message.strongParentDigests(), unit.unit()), unit);
+        }
+    }
+
+    private final class PacedSlot implements PacedPayload {
+        private final PayloadSlot slot;
+        private final Digest digest;
+        private final PayloadCost cost;
+
+        PacedSlot(PayloadSlot slot, Digest digest, PayloadCost cost) {
+            this.slot = slot;
+            this.digest = digest;
+            this.cost = cost;
+        }
+
+        @Override
+        public int getCreator() {
+            return slot.creator;
+        }
+
+        @Override
+        public PayloadCost getCost() {
+            return cost;
+        }
+
+        @Override
+        public List<Envelope> loadEnvelopes() {
+            return Objects.requireNonNull(slot.payload).envelopes();
+        }
+
+        @Override
+        public boolean isOpen() {
+            return !slot.isClosed;
+        }
+
+        @Override
+        public boolean needsVote() {
+            return isOpen() && !slot.votes.hasSelection();
+        }
+
+        @Override
+        public void markChecked() {
+            slot.checkedDigest = digest;
+        }
+
+        @Override
+        public void voteHeld() {
+            if (needsVote()) {
+                addOwnVote(slot, digest.word0(), PayloadVotes.HELD);
+            }
+        }
+    }
+}

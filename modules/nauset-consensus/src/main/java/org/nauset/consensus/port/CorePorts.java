@@ -8,4 +8,16 @@ public record CorePorts(
         ValidatorStore store,
         EnvelopeQueue envelopes,
         BlockListener blockListener,
-        ParentOverride parentOverride) {}
+        ParentOverride parentOverride,
+        CoreTracer tracer) {
+    public CorePorts(
+            Clock clock,
+            TaskRunner tasks,
+            PeerNetwork network,
+            ValidatorStore store,
+            EnvelopeQueue envelopes,
+            BlockListener blockListener,
+            ParentOverride parentOverride) {
+        this(clock, tasks, network, store, envelopes, blockListener, parentOverride, CoreTracer.NONE);
+    }
+}

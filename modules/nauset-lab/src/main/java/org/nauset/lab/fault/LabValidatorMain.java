@@ -3,7 +3,9 @@ package org.nauset.lab.fault;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 import org.nauset.lab.cluster.PreparedCluster;
+import org.nauset.lab.trace.TracingExtensions;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.simulator.scenario.FaultClock;
 import org.nauset.simulator.scenario.Scenario;
@@ -11,6 +13,7 @@ import org.nauset.simulator.scenario.ScenarioFile;
 import org.nauset.validator.config.ValidatorConfig;
 import org.nauset.validator.runtime.LibraryPreloader;
 import org.nauset.validator.runtime.Validator;
+import org.nauset.validator.runtime.ValidatorExtensions;
 
 /**
  * The production validator with {@link FaultExtensions}. The arguments are validator.toml, the scenario file and the
@@ -19,9 +22,11 @@ import org.nauset.validator.runtime.Validator;
 public final class LabValidatorMain {
     private LabValidatorMain() {}
 
-    /** Returns whether the validator has a fault that cannot be applied from outside its process. */
-    public static boolean isNeeded(Scenario scenario, int validatorIndex) {
-        return scenario.getValidatorFaults(validatorIndex).stream().anyMatch(fault -> isInternal(fault.action()));
+    /** Returns whether the validator is traced, or has a fault that cannot be applied from outside its process. */
+    public static boolean isNeeded(Scenario scenario, int validatorIndex, List<String> jvmOptions) {
+        return hasInternalFault(scenario, validatorIndex)
+                || jvmOptions.stream()
+                        .anyMatch(option -> option.startsWith("-D" + TracingExtensions.DIRECTORY_PROPERTY + "="));
     }
 
     public static void main(String[] arguments) {
@@ -42,7 +47,19 @@ public final class LabValidatorMain {
                 .name("lab-input")
                 .daemon()
                 .start(() -> followStandardInput(clock, extensions, standardError));
-        System.exit(Validator.run(config, extensions));
+        int index = config.validatorIndex();
+        ValidatorExtensions faults = hasInternalFault(scenario, index) ? extensions : ValidatorExtensions.NONE;
+        String traceDirectory = System.getProperty(TracingExtensions.DIRECTORY_PROPERTY);
+        System.exit(Validator.run(
+                config,
+                traceDirectory == null
+                        ? faults
+                        : new TracingExtensions(
+                                faults, Path.of(traceDirectory), index, scenario.isHonest(index), clock)));
+    }
+
+    private static boolean hasInternalFault(Scenario scenario, int validatorIndex) {
+        return scenario.getValidatorFaults(validatorIndex).stream().anyMatch(fault -> isInternal(fault.action()));
     }
 
     private static boolean isInternal(FaultAction action) {

@@ -11,7 +11,7 @@ import org.nauset.lab.fault.LabValidatorMain;
 import org.nauset.simulator.scenario.FaultClock;
 
 /**
- * One start of a validator: {@code nauset validator run}, {@link LabValidatorMain} if its faults need that, or a part of
+ * One start of a validator: {@code nauset validator run}, {@link LabValidatorMain} if its faults or a trace need that, or a part of
  * a {@link SharedJvm}.
  */
 final class ValidatorProcess {
@@ -27,7 +27,7 @@ final class ValidatorProcess {
 
     ValidatorProcess(ValidatorSetup setup) throws IOException {
         Path configFile = setup.layout().getValidatorConfigFile(setup.validatorIndex());
-        needsOrigin = LabValidatorMain.isNeeded(setup.scenario(), setup.validatorIndex());
+        needsOrigin = LabValidatorMain.isNeeded(setup.scenario(), setup.validatorIndex(), setup.jvmOptions());
         SharedJvm sharedJvm = setup.sharedJvm();
         if (sharedJvm != null) {
             process = sharedJvm.startValidator(setup);

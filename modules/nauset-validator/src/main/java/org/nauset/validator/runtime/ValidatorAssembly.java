@@ -189,7 +189,8 @@ final class ValidatorAssembly {
                 config.network().syncBytesPerSecond());
         return resources.addResource(new PeerTransport(
                 settings,
-                frame -> Objects.requireNonNull(epochRunner).verifyFrame(frame),
+                frame -> extensions.observeDecodedMessage(
+                        Objects.requireNonNull(epochRunner).verifyFrame(frame)),
                 node.threadPools::createThreadFactory,
                 node.signal::wakeUpDeferrably,
                 termination::reportFailure));

@@ -3,6 +3,7 @@ package org.nauset.validator.runtime;
 import io.grpc.ServerInterceptor;
 import java.util.List;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.metrics.MetricRegistry;
@@ -25,6 +26,11 @@ public interface ValidatorExtensions extends CoreDecorator {
 
     /** Runs on the consensus thread, before the core of an epoch is decorated. */
     default void handleEpochStart(ClusterContext cluster) {}
+
+    /** Runs on a peer event loop. Returns message. */
+    default VerifiedMessage observeDecodedMessage(VerifiedMessage message) {
+        return message;
+    }
 
     /**
      * Runs on the consensus thread, after each step of the core and before the network is flushed.

@@ -1,0 +1,21 @@
+package org.nauset.consensus.port;
+
+import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitReference;
+
+/** The events that the lab's trace cannot observe at another port. Only the outermost {@link CoreDecorator} can set it. */
+public interface CoreTracer {
+    CoreTracer NONE = new CoreTracer() {};
+
+    /** The parents of an own unit are chosen. */
+    default void recordUnitStart(long round) {}
+
+    /** An own unit is signed and appended to the log. */
+    default void recordOwnUnit(Unit unit) {}
+
+    default void recordAdmission(UnitReference unit, int payloadBytes) {}
+
+    default void recordLinkableUnit(UnitReference unit) {}
+
+    default void recordDecision(long height) {}
+}

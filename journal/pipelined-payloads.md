@@ -16,7 +16,7 @@ and of each connection's `tcp_info` showed two causes.
 
 ## Decision
 
-[The protocol](../docs/protocol.md#pipelined-payloads) has the rule. A payload is chosen one round early and sent at once, and only the header waits for the quorum. A round
+[The protocol](../docs/protocol.md#acknowledged-parents) has the rule. A payload is chosen one round early and sent at once, and only the header waits for the quorum. A round
 then takes the longer of L and D, and any u below 1 is stable. No vote, block or stored format changes.
 
 | Choice | Reason |

@@ -11,25 +11,37 @@ import org.nauset.consensus.message.PayloadVotes;
 
 /** Collects the own votes for the next packets to every peer. */
 public final class VoteSender {
-    /** A flush costs a write per peer, so this delay per validator bounds the CPU time of votes at any cluster size. */
-    private static final double DELAY_MILLIS_PER_VALIDATOR = 0.6;
+    /** Just above the default round interval, so votes cost no packets of their own while rounds have their usual pace. */
+    private static final long USUAL_INTERVAL_MILLIS = 56;
+
+    /** A flush costs a write per peer, so the interval is shorter in a small cluster, and longer in a large one. */
+    private static final double MIN_INTERVAL_MILLIS_PER_VALIDATOR = 0.6;
+
+    private static final double MAX_INTERVAL_MILLIS_PER_VALIDATOR = 3;
 
     private final CoreContext context;
-    private final long delayMillis;
+    private final long intervalMillis;
     private final List<PayloadVotes.Vote> unsentVotes = new ArrayList<>();
+    private long flushMillis;
 
     public VoteSender(CoreContext context) {
         this.context = context;
-        delayMillis = Math.round(DELAY_MILLIS_PER_VALIDATOR * context.getValidatorCount());
+        int validatorCount = context.getValidatorCount();
+        intervalMillis = Math.round(Math.clamp(
+                (double) USUAL_INTERVAL_MILLIS,
+                MIN_INTERVAL_MILLIS_PER_VALIDATOR * validatorCount,
+                MAX_INTERVAL_MILLIS_PER_VALIDATOR * validatorCount));
+        flushMillis = context.getNowMillis();
     }
 
     public void addVote(PayloadKey key, int flags) {
         unsentVotes.add(new PayloadVotes.Vote(key, flags));
-        context.outbox().requestFlush(delayMillis);
+        context.outbox().requestFlush(Math.max(0, flushMillis + intervalMillis - context.getNowMillis()));
     }
 
     /** Call when packets go to every peer anyway. */
     public void broadcastVotes() {
+        flushMillis = context.getNowMillis();
         unsentVotes.sort(Comparator.comparingLong(vote -> vote.key().round()));
         encodeVotes(unsentVotes, context.ports().network()::broadcast);
         unsentVotes.clear();

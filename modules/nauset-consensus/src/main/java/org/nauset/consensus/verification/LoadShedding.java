@@ -1,6 +1,5 @@
 package org.nauset.consensus.verification;
 
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.Clock;
@@ -37,8 +36,11 @@ public final class LoadShedding {
     /** That threshold rises to this multiple with the number of peers that shed, which leaves the last slots to the slowest hosts. */
     private static final double MAX_THRESHOLD_FACTOR = 6;
 
-    /** The median of this many tasks counts, so that a pause of the process does not. */
-    private static final int SAMPLE_COUNT = 5;
+    /** A CPU quota stops the process during a minority of the tasks, which a median would miss. */
+    private static final double AVERAGED_TASK_COUNT = 8;
+
+    /** One pause of the process must not raise the mean for long. */
+    private static final long MAX_TASK_MILLIS = 250;
 
     /** A peer that sends shares for this long after its last attestation sheds. It is below EVIDENCE_MILLIS, so gateways move only within the bound. */
     private static final long ATTESTATION_TIMEOUT_MILLIS = 800;
@@ -65,8 +67,7 @@ public final class LoadShedding {
     private final int maxSheddingCount;
 
     private final Peer[] peers;
-    private final long[] taskMillis = new long[SAMPLE_COUNT];
-    private int nextSampleIndex;
+    private double meanTaskMillis;
     private Level level = Level.NONE;
     private long updateMillis;
     private long evidenceMillis;
@@ -105,8 +106,7 @@ public final class LoadShedding {
     }
 
     void recordTask(long durationMillis) {
-        taskMillis[nextSampleIndex] = durationMillis;
-        nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+        meanTaskMillis += (Math.min(durationMillis, MAX_TASK_MILLIS) - meanTaskMillis) / AVERAGED_TASK_COUNT;
     }
 
     /**
@@ -145,7 +145,7 @@ public final class LoadShedding {
         int sheddingCount = countSheddingPeers(liveCount, attesterCount);
         boolean isSlow = sheddingCount < maxSheddingCount
                 && 2 * earlyCount > liveCount
-                && computeMedianTaskMillis()
+                && meanTaskMillis
                         > MIN_TASK_MILLIS * (1 + (MAX_THRESHOLD_FACTOR - 1) * sheddingCount / maxSheddingCount);
         evidenceMillis = isSlow ? evidenceMillis + elapsedMillis : Math.max(0, evidenceMillis - elapsedMillis);
         withinBoundMillis = sheddingCount <= maxSheddingCount || level == Level.NONE ? nowMillis : withinBoundMillis;
@@ -166,19 +166,13 @@ public final class LoadShedding {
         return excessCount >= 0 ? excessCount : liveCount - attesterCount;
     }
 
-    private long computeMedianTaskMillis() {
-        long[] sortedMillis = taskMillis.clone();
-        Arrays.sort(sortedMillis);
-        return sortedMillis[SAMPLE_COUNT / 2];
-    }
-
     private void setLevel(Level newLevel, int sheddingCount) {
         if (newLevel != level) {
             LOGGER.info(
                     "load shedding changes from level={} to level={} at beaconTaskMillis={}, sheddingPeerCount={}",
                     level,
                     newLevel,
-                    computeMedianTaskMillis(),
+                    Math.round(meanTaskMillis),
                     sheddingCount);
         }
         level = newLevel;

@@ -48,7 +48,7 @@ class LoadSheddingTest {
     @Test
     void takesItsWorkBackOneLevelAtATime() {
         runBlocks(2000);
-        taskMillis = 5;
+        isEarly = _ -> false;
 
         assertThat(runBlocks(29_000)).isEqualTo(Level.GATEWAYS);
         assertThat(runBlocks(2000)).isEqualTo(Level.SIGNATURE_CHECKS);
@@ -92,7 +92,7 @@ class LoadSheddingTest {
         taskMillis = 30;
         assertThat(runBlocks(10_000)).isEqualTo(Level.NONE);
 
-        taskMillis = 60;
+        taskMillis = 100;
         assertThat(runBlocks(1500)).isEqualTo(Level.SIGNATURE_CHECKS);
     }
 
@@ -109,10 +109,7 @@ class LoadSheddingTest {
         for (int index = 0; index < durationMillis / BLOCK_MILLIS; index++) {
             nowMillis += BLOCK_MILLIS;
             height++;
-            // A block has one beacon, but the tests start with a full set of samples.
-            for (int count = 0; count < 3; count++) {
-                shedding.recordTask(taskMillis);
-            }
+            shedding.recordTask(taskMillis);
             for (int peer = 1; peer < COMMITTEE.getValidatorCount(); peer++) {
                 if (sendsShares.test(peer)) {
                     shedding.recordShare(peer, height, isEarly.test(peer) ? height - 1 : height);

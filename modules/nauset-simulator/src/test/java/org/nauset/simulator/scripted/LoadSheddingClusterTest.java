@@ -10,13 +10,18 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.simulator.cluster.ProcessTiming;
+import org.nauset.simulator.engine.SimulationContext;
 import org.nauset.simulator.host.Host;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
+import org.nauset.simulator.workload.TimedGateway;
 
 /** Ten validators, so f = 3. The last one has one slow core for all of its workers. */
 class LoadSheddingClusterTest {
@@ -94,6 +99,37 @@ class LoadSheddingClusterTest {
         assertThat(countChecks(cluster, SLOW_INDEX)).isEqualTo(slowCount);
     }
 
+    /** The slow validator is the home of three gateways, which submit 500, 50 and 5 instructions a second. */
+    @Test
+    void gatewaysLeaveAValidatorThatStaysSlowWithoutARefusalOrADelay() {
+        ScriptedCluster cluster = startCluster(script -> {
+            script.gatewayCount = 30;
+            script.timingsByValidator = Map.of(SLOW_INDEX, new ProcessTiming(0, 60_000, 0, 0));
+        });
+        FAULTY_INDEXES.forEach(cluster::stopValidator);
+        List<TimedGateway> gateways = Stream.of(9, 19, 29)
+                .map(index -> new TimedGateway(
+                        cluster.simulation.getContext(),
+                        cluster.keys,
+                        cluster.simulation.getLedger(),
+                        cluster.simulation.listClientApis(),
+                        index,
+                        _ -> 5000))
+                .toList();
+        Histogram latencies = new Histogram(3);
+        submitPayloads(cluster, gateways, 4000, latencies);
+        long acceptedCount = cluster.getProcess(SLOW_INDEX).getQueueStatistics().acceptedCount();
+
+        submitPayloads(cluster, gateways, 4000, latencies);
+
+        assertThat(acceptedCount).isGreaterThan(500);
+        assertThat(cluster.getProcess(SLOW_INDEX).getQueueStatistics().acceptedCount() - acceptedCount)
+                .isLessThan(20);
+        cluster.runFor(1000);
+        assertThat(latencies.getTotalCount()).isEqualTo(8 * 555);
+        assertThat(latencies.getMaxValue()).isLessThan(700_000);
+    }
+
     @Test
     void equallySlowValidatorsAllKeepChecking() {
         ScriptedCluster cluster = startCluster(script -> script.timing = SLOW_TIMING);
@@ -127,6 +163,24 @@ class LoadSheddingClusterTest {
         cluster.runFor(1000);
 
         assertThat(attesters).hasSizeGreaterThan(FAULTY_INDEXES.size());
+    }
+
+    private static void submitPayloads(
+            ScriptedCluster cluster, List<TimedGateway> gateways, int durationMillis, Histogram latencies) {
+        SimulationContext context = cluster.simulation.getContext();
+        for (int millis = 0; millis < durationMillis; millis += 2) {
+            long startMicros = context.getNowMicros();
+            for (int index = 0, intervalMillis = 2; index < gateways.size(); index++, intervalMillis *= 10) {
+                if (millis % intervalMillis == 0) {
+                    gateways.get(index)
+                            .submitPayload(
+                                    Bytes.EMPTY,
+                                    () -> latencies.recordValue(context.getNowMicros() - startMicros),
+                                    () -> {});
+                }
+            }
+            cluster.runFor(2);
+        }
     }
 
     private static long countChecks(ScriptedCluster cluster, int index) {

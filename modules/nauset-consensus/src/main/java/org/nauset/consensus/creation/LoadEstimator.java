@@ -16,12 +16,19 @@ public final class LoadEstimator {
     /** At the round interval, at most f creators fill more than this fraction of max_unit_bytes. */
     private static final double MAX_FILL_FRACTION = 0.6;
 
+    /** A creator counts as stopped after this many own units without one of its own. */
+    private static final int MAX_SILENT_UNIT_COUNT = 4;
+
     private final Committee committee;
     private final CoreSettings settings;
     /** Per second, by creator. */
     private final double[] instructionRates;
 
     private final double[] byteRates;
+    /** By creator, ownUnitCount when its last unit was admitted. */
+    private final long[] lastOwnUnitCounts;
+
+    private long ownUnitCount;
     private long newEnvelopeCount;
     private long newInstructionCount;
     private long newPayloadBytes;
@@ -38,10 +45,12 @@ public final class LoadEstimator {
         this.settings = settings;
         instructionRates = new double[committee.getValidatorCount()];
         byteRates = new double[committee.getValidatorCount()];
+        lastOwnUnitCounts = new long[committee.getValidatorCount()];
         updateMillis = nowMillis;
     }
 
     public void recordUnit(int creator, int envelopeCount, int instructionCount, int payloadBytes) {
+        lastOwnUnitCounts[creator] = ownUnitCount;
         newEnvelopeCount += envelopeCount;
         newPayloadBytes += payloadBytes;
         newInstructionCount += instructionCount;
@@ -65,11 +74,17 @@ public final class LoadEstimator {
         delayFraction = warmUpMillis > 0 && nowMillis < warmUpMillis ? 1 : Math.max(loadFraction, cpuShortage);
         double byteRate = decayAndSortRates(byteRates, decayFactor)[quorumSize - 1];
         fillMillis = 1000 * MAX_FILL_FRACTION * committee.parameters().maxUnitBytes() / byteRate;
+        ownUnitCount++;
+        long stoppedCount = Arrays.stream(lastOwnUnitCounts)
+                .filter(count -> count + MAX_SILENT_UNIT_COUNT < ownUnitCount)
+                .count();
         ClusterLoad load = new ClusterLoad(
                 newEnvelopeCount,
                 newInstructionCount,
                 newPayloadBytes,
-                Math.round(loadFraction * settings.highLoad().mergeDelayMillis()));
+                Math.round(loadFraction * settings.highLoad().mergeDelayMillis()),
+                (int) Math.min(stoppedCount, committee.getFaultBound()),
+                /* isUplinkFull= */ false);
         newEnvelopeCount = 0;
         newInstructionCount = 0;
         newPayloadBytes = 0;

@@ -7,6 +7,7 @@ package org.nauset.consensus.port;
  * @param newInstructionCount the instructions in those envelopes
  * @param newPayloadBytes their encoded size
  * @param mergeDelayMillis how long an envelope should wait for its gateway's next ones
+ * @param stoppedCreatorCount the validators from which no unit was admitted for a few rounds, at most f
  * @param isUplinkFull true if own envelopes exceed their part of this validator's uplink
  */
 public record ClusterLoad(
@@ -14,12 +15,14 @@ public record ClusterLoad(
         long newInstructionCount,
         long newPayloadBytes,
         long mergeDelayMillis,
+        int stoppedCreatorCount,
         boolean isUplinkFull) {
     public ClusterLoad(long newEnvelopeCount, long newInstructionCount, long newPayloadBytes, long mergeDelayMillis) {
-        this(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, false);
+        this(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, 0, false);
     }
 
     public ClusterLoad withFullUplink() {
-        return new ClusterLoad(newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, true);
+        return new ClusterLoad(
+                newEnvelopeCount, newInstructionCount, newPayloadBytes, mergeDelayMillis, stoppedCreatorCount, true);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.port.ClusterLoad;
 import org.nauset.consensus.port.CoreSettings;
@@ -28,6 +29,19 @@ final class LoadEstimatorTest {
         assertThat(load).isEqualTo(new ClusterLoad(16, instructionCount, 300 * instructionCount, 0));
         assertThat(estimator.getFlushDelayMillis()).isZero();
         assertThat(estimator.getRoundIntervalMillis()).isEqualTo(CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS);
+    }
+
+    @Test
+    void countsAtMostFCreatorsAsStopped() {
+        runRounds(_ -> 100, 300);
+        for (int round = 0; round < 5; round++) {
+            IntStream.range(2, 16).forEach(creator -> estimator.recordUnit(creator, 0, 0, 0));
+            assertThat(estimator.updateEstimate(0, nowMillis).stoppedCreatorCount())
+                    .isEqualTo(round < 3 ? 0 : 2);
+        }
+        IntStream.range(0, 4).forEach(_ -> estimator.updateEstimate(0, nowMillis));
+
+        assertThat(estimator.updateEstimate(0, nowMillis).stoppedCreatorCount()).isEqualTo(GENESIS.getFaultBound());
     }
 
     @Test

@@ -34,7 +34,7 @@ final class UnitBudget {
     void setCommittee(Committee committee) {
         validatorCount = committee.getValidatorCount();
         maxSignatureCount = committee.parameters().maxUnitEnvelopes();
-        updateBudget(0, updateMillis);
+        updateBudget(0, 0, updateMillis);
     }
 
     int getSignatureCount() {
@@ -50,14 +50,18 @@ final class UnitBudget {
         newWorkNanos.add(durationNanos);
     }
 
-    /** @param newSignatureCount the signatures in all validators' units since the previous call */
-    void updateBudget(long newSignatureCount, long nowMillis) {
+    /**
+     * @param newSignatureCount the signatures in all validators' units since the previous call
+     * @param stoppedCreatorCount these get no share, because their gateways have moved to the others
+     */
+    void updateBudget(long newSignatureCount, int stoppedCreatorCount, long nowMillis) {
         double decayFactor = Math.exp((updateMillis - nowMillis) / TIME_CONSTANT_MILLIS);
         updateMillis = nowMillis;
         recentWorkNanos = recentWorkNanos * decayFactor + newWorkNanos.sumThenReset();
         recentSignatureCount = recentSignatureCount * decayFactor + newSignatureCount;
         double roundSignatureCount =
                 MAX_ROUND_WORK_NANOS * (recentSignatureCount + PRIOR_SIGNATURE_COUNT) / recentWorkNanos;
-        signatureCount = (int) Math.clamp(roundSignatureCount / validatorCount, 1, maxSignatureCount);
+        signatureCount =
+                (int) Math.clamp(roundSignatureCount / (validatorCount - stoppedCreatorCount), 1, maxSignatureCount);
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +45,19 @@ final class SubmissionQueueTest {
     private final List<EnvelopeOutcome> outcomes = new ArrayList<>();
     private final SubmissionQueue queue =
             new SubmissionQueue(GENESIS, OWN_INDEX, clock, wakeUpCount::incrementAndGet, latencies::add);
+
+    @Test
+    void stoppedCreatorsLeaveTheirSignatureBudgetToTheOthers() {
+        int validatorCount = GENESIS.createCommittee().getValidatorCount();
+        queue.recordVerificationWork(10_000_000_000L);
+        queue.updateLoad(new ClusterLoad(199_000, 0, 0, 0));
+        double budgetCost = (double) queue.getStatistics().unitBudgetCost();
+
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 0, 1, false));
+
+        assertThat(queue.getStatistics().unitBudgetCost() / budgetCost)
+                .isCloseTo(validatorCount / (validatorCount - 1.0), Offset.offset(0.01));
+    }
 
     @Test
     void wakesUpOnlyWhenItBecomesNonEmpty() {

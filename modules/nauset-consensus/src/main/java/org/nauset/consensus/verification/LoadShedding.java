@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides how much work a slow validator leaves to the others, because a quorum may have to wait for it. It is slow if its workers answer
- * late, which no peer can fake, and it also signs blocks after most peers, which is false if all are equally busy. The {@link Level} rises
+ * late, which no peer can fake, and it also signs blocks after nearly all peers, which is false if all are equally busy. The {@link Level} rises
  * by one for each {@link #EVIDENCE_MILLIS} of that, and falls by one for each {@link #HOLD_MILLIS} without. See journal/load-shedding.md.
  */
 public final class LoadShedding {
@@ -143,8 +143,9 @@ public final class LoadShedding {
             }
         }
         int sheddingCount = countSheddingPeers(liveCount, attesterCount);
+        // Only the last few can begin at once, so they never add up to f, which would pass for faulty validators.
         boolean isSlow = sheddingCount < maxSheddingCount
-                && 2 * earlyCount > liveCount
+                && liveCount - earlyCount < 2 * maxSheddingCount
                 && meanTaskMillis
                         > MIN_TASK_MILLIS * (1 + (MAX_THRESHOLD_FACTOR - 1) * sheddingCount / maxSheddingCount);
         evidenceMillis = isSlow ? evidenceMillis + elapsedMillis : Math.max(0, evidenceMillis - elapsedMillis);

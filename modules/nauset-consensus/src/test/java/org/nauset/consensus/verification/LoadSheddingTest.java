@@ -56,8 +56,8 @@ class LoadSheddingTest {
     }
 
     @Test
-    void shedsNothingIfMostPeersAreAsBusy() {
-        isEarly = peer -> peer <= 10;
+    void shedsNothingUnlessItIsAmongTheLastFourToSign() {
+        isEarly = peer -> peer > 4;
 
         assertThat(runBlocks(10_000)).isEqualTo(Level.NONE);
     }

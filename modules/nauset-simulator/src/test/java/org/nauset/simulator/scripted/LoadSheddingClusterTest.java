@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.ProcessTiming;
 import org.nauset.simulator.engine.SimulationContext;
 import org.nauset.simulator.host.Host;
@@ -84,19 +89,24 @@ class LoadSheddingClusterTest {
         assertThat(cluster.getReportedHeight() - height).isGreaterThan(35);
     }
 
-    @Test
-    void slowValidatorLeavesTheChecksOfAnUnattestedFloodToTheOthers() {
-        ScriptedCluster cluster = startCluster(script -> script.lies = List.of(
-                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD_INSTRUCTIONS, FAULTY_INDEXES, 2),
-                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.WITHHOLD_ATTESTATIONS, FAULTY_INDEXES, 2)));
+    @ParameterizedTest
+    @ValueSource(ints = {ProtocolRules.SESSION_VERSION, ProtocolRules.STAGING_VERSION})
+    void slowValidatorLeavesTheChecksOfAnUnattestedFloodToTheOthers(int protocolVersion) {
+        ScriptedCluster cluster = startCluster(script -> {
+            script.protocolVersion = protocolVersion;
+            script.lies = Stream.of(FaultAction.FLOOD_INSTRUCTIONS, FaultAction.WITHHOLD_ATTESTATIONS)
+                    .map(action -> Fault.createLie(0, Fault.NO_END_SECONDS, action, FAULTY_INDEXES, 2))
+                    .toList();
+        });
         cluster.runLoad(0, 400, HONEST_INDEXES);
         long slowCount = countChecks(cluster, SLOW_INDEX);
         long promptCount = countChecks(cluster, SLOW_INDEX - 1);
 
         cluster.runLoad(400, 200, HONEST_INDEXES);
 
-        assertThat(countChecks(cluster, SLOW_INDEX - 1) - promptCount).isGreaterThan(1000);
-        assertThat(countChecks(cluster, SLOW_INDEX)).isEqualTo(slowCount);
+        long newPromptCount = countChecks(cluster, SLOW_INDEX - 1) - promptCount;
+        assertThat(newPromptCount).isGreaterThan(1000);
+        assertThat(countChecks(cluster, SLOW_INDEX) - slowCount).isLessThan(newPromptCount / 20);
     }
 
     /** The slow validator is the home of three gateways, which submit 500, 50 and 5 instructions a second. */
@@ -130,19 +140,23 @@ class LoadSheddingClusterTest {
         assertThat(latencies.getMaxValue()).isLessThan(700_000);
     }
 
+    /** One validator may shed, and a second one that has begun at the same time. */
     @Test
-    void equallySlowValidatorsAllKeepChecking() {
+    void equallySlowValidatorsKeepAttesting() {
         ScriptedCluster cluster = startCluster(script -> script.timing = SLOW_TIMING);
-        cluster.runLoad(0, 400, HONEST_INDEXES);
-        List<Long> counts = HONEST_INDEXES.stream()
-                .map(index -> countChecks(cluster, index))
-                .toList();
+        cluster.runLoad(0, 600, HONEST_INDEXES);
+        Set<Integer> attesters = new HashSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof Attestation) {
+                attesters.add(delivery.sender());
+            }
+        });
 
-        cluster.runLoad(400, 200, HONEST_INDEXES);
-
-        assertThat(HONEST_INDEXES)
-                .filteredOn(index -> countChecks(cluster, index) == counts.get(HONEST_INDEXES.indexOf(index)))
-                .isEmpty();
+        for (int sequence = 600; sequence < 1200; sequence += 200) {
+            attesters.clear();
+            cluster.runLoad(sequence, 200, HONEST_INDEXES);
+            assertThat(attesters).hasSizeGreaterThanOrEqualTo(8);
+        }
     }
 
     @Test

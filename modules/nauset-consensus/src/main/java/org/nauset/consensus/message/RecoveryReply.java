@@ -9,20 +9,33 @@ import org.nauset.protocol.unit.SignedHeader;
  * The sender's own newest unit, and the newest that it holds from the requester.
  *
  * @param claim the highest that it holds from the requester's keys
+ * @param finalClaim likewise
  */
 public record RecoveryReply(
         long nonce,
         @Nullable SignedHeader senderHeader,
         @Nullable SignedHeader requesterHeader,
-        @Nullable SigningClaim claim)
+        @Nullable SigningClaim claim,
+        @Nullable SigningClaim finalClaim)
         implements PeerMessage {
     public RecoveryReply(long nonce, @Nullable SignedHeader senderHeader, @Nullable SignedHeader requesterHeader) {
-        this(nonce, senderHeader, requesterHeader, null);
+        this(nonce, senderHeader, requesterHeader, null, null);
     }
 
     static RecoveryReply readWithClaim(ByteReader reader) {
         RecoveryReply reply = read(reader);
-        return new RecoveryReply(reply.nonce, reply.senderHeader, reply.requesterHeader, SigningClaim.read(reader));
+        return new RecoveryReply(
+                reply.nonce, reply.senderHeader, reply.requesterHeader, SigningClaim.read(reader), null);
+    }
+
+    static RecoveryReply readWithFinalClaim(ByteReader reader) {
+        RecoveryReply reply = read(reader);
+        return new RecoveryReply(
+                reply.nonce,
+                reply.senderHeader,
+                reply.requesterHeader,
+                reader.readOptional(SigningClaim::read),
+                SigningClaim.readFinal(reader));
     }
 
     static RecoveryReply read(ByteReader reader) {
@@ -32,6 +45,9 @@ public record RecoveryReply(
 
     @Override
     public Type getType() {
+        if (finalClaim != null) {
+            return Type.FINAL_CLAIM_REPLY;
+        }
         return claim == null ? Type.RECOVERY_REPLY : Type.CLAIM_REPLY;
     }
 
@@ -40,7 +56,9 @@ public record RecoveryReply(
         writer.writeLong(nonce);
         writer.writeOptional(senderHeader, SignedHeader::write);
         writer.writeOptional(requesterHeader, SignedHeader::write);
-        if (claim != null) {
+        if (finalClaim != null) {
+            finalClaim.write(writer.writeOptional(claim, SigningClaim::write));
+        } else if (claim != null) {
             claim.write(writer);
         }
     }

@@ -15,19 +15,34 @@ import org.nauset.protocol.encoding.SigningContext;
  * Announces that a recovering process of creator will sign above round. It is signed with the validator key, so that no
  * peer can invent one.
  *
+ * @param isFinal false while the process waits for another one; true once it may sign. The position in a message encodes it
  * @param rank orders the claims of one round; it is random, so it also identifies the process
  */
-public record SigningClaim(int creator, long round, long rank, Bytes signature) {
+public record SigningClaim(boolean isFinal, int creator, long round, long rank, Bytes signature) {
     private static final Comparator<SigningClaim> ORDER =
             Comparator.comparingLong(SigningClaim::round).thenComparingLong(SigningClaim::rank);
 
-    public static SigningClaim sign(SigningContext context, SigningKey key, int creator, long round, long rank) {
+    public static SigningClaim sign(
+            SigningContext context, SigningKey key, boolean isFinal, int creator, long round, long rank) {
         return new SigningClaim(
-                creator, round, rank, Bytes.wrap(key.sign(createMessage(context, creator, round, rank))));
+                isFinal,
+                creator,
+                round,
+                rank,
+                Bytes.wrap(key.sign(createMessage(context, isFinal, creator, round, rank))));
     }
 
     public static SigningClaim read(ByteReader reader) {
+        return read(reader, false);
+    }
+
+    public static SigningClaim readFinal(ByteReader reader) {
+        return read(reader, true);
+    }
+
+    private static SigningClaim read(ByteReader reader, boolean isFinal) {
         return new SigningClaim(
+                isFinal,
                 reader.readUnsignedShort(),
                 reader.readCounter("round"),
                 reader.readCounter("rank"),
@@ -43,12 +58,12 @@ public record SigningClaim(int creator, long round, long rank, Bytes signature) 
     }
 
     boolean verifySignature(SigningContext context, VerifyingKey key) {
-        return key.verify(createMessage(context, creator, round, rank), signature.toByteArray());
+        return key.verify(createMessage(context, isFinal, creator, round, rank), signature.toByteArray());
     }
 
-    private static byte[] createMessage(SigningContext context, int creator, long round, long rank) {
+    private static byte[] createMessage(SigningContext context, boolean isFinal, int creator, long round, long rank) {
         return context.createMessage(
-                Domain.SIGNING_CLAIM,
+                isFinal ? Domain.FINAL_SIGNING_CLAIM : Domain.SIGNING_CLAIM,
                 new ByteWriter()
                         .writeUnsignedShort(creator)
                         .writeLong(round)

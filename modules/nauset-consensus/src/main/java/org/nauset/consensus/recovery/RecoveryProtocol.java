@@ -9,10 +9,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.RecoveryRequest.SigningProcess;
 import org.nauset.consensus.message.SigningClaim;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.SigningWitness;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.SignedHeader;
@@ -33,6 +37,10 @@ import org.slf4j.LoggerFactory;
  * {@link PassLifetime} of a pass in which q - 1 peers showed no such claim, which is shorter than the claimant's wait. If the
  * claimant may not see one of its later units, it makes a higher claim and waits in the same way. It keeps its record, because a
  * claim shows no lost unit.
+ *
+ * <p>After its wait, a claimant leaves a final claim with the same peers, and only then signs. A final claim therefore stands for a
+ * unit, and any other process that could sign the same round recovers (journal/bugs/returning-first-site-forks.md). Copies of one
+ * intact record make no claim; {@link SigningLeases} admits one of them.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -56,6 +64,8 @@ public final class RecoveryProtocol {
         COLLECTING,
         /** A recovering validator's claim is being synced, or a pass delivers it. */
         CLAIMING,
+        /** The wait has ended. The final claim is being synced, or a pass delivers it. */
+        FINALIZING,
         /** A pass renews the permission. The previous one stays valid meanwhile, until it expires. */
         CONFIRMING,
         PERMITTED
@@ -66,6 +76,9 @@ public final class RecoveryProtocol {
     private final UnitGraph graph;
     private final RandomGenerator random;
     private final SigningClaims claims;
+    private final SigningClaims finalClaims;
+    private final PeerClaims peerClaims;
+    private final SigningLeases leases;
     private final PassLifetime passLifetime = new PassLifetime();
     /** By creator, the newest validly signed header seen, admitted or not. An own one is durable. */
     private final Map<Integer, SignedHeader> newestHeaders = new HashMap<>();
@@ -88,13 +101,18 @@ public final class RecoveryProtocol {
     private long watchedFence = -1;
     /** The round of this recovery's claim, which is the fence that its previous pass found, or -1. */
     private long previousFence = -1;
+    /** The round of this recovery's final claim. */
+    private long finalFence;
 
     public RecoveryProtocol(CoreContext context, SigningState signing, UnitGraph graph) {
         this.context = context;
         this.signing = signing;
         this.graph = graph;
         random = context.createRandom("recovery");
-        claims = new SigningClaims(context);
+        claims = new SigningClaims(context, /* isFinal= */ false);
+        finalClaims = new SigningClaims(context, /* isFinal= */ true);
+        peerClaims = new PeerClaims(context);
+        leases = new SigningLeases(context);
         // A claim ends with its epoch, and an observer makes none.
         isContested = context.isVoting()
                 && signing.getMode() == SigningState.Mode.SIGNING
@@ -108,6 +126,7 @@ public final class RecoveryProtocol {
 
     /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
     public void inheritPermission(RecoveryProtocol previous) {
+        leases.inheritLeases(previous.leases);
         // Peers forget an extension with its epoch.
         if (previous.hasPermission()
                 && previous.claims.findRivalClaim() == null
@@ -146,16 +165,25 @@ public final class RecoveryProtocol {
 
     /** A validator that lost its disk does not know its newest unit, so it stays silent until it has signed again. */
     public void handleRequest(int peer, RecoveryRequest request) {
-        if (claims.acceptRequest(peer, request) && signing.getMode() == SigningState.Mode.SIGNING) {
-            context.ports()
-                    .network()
-                    .send(
-                            peer,
-                            new RecoveryReply(
-                                    request.nonce(),
-                                    newestHeaders.get(context.getOwnIndex()),
-                                    newestHeaders.get(peer),
-                                    claims.findHighestClaim(peer)));
+        // The permitted unit crosses the slow link too, so the extension counts twice.
+        long extensionMillis = 2L * request.extensionMillis();
+        SigningProcess process = request.process();
+        if (!peerClaims.acceptClaims(peer, request, () -> handleRequest(peer, request))
+                || (process != null && !leases.tryGrantLease(peer, process, extensionMillis))) {
+            return;
+        }
+        peerClaims.recordExtension(peer, extensionMillis);
+        if (signing.getMode() == SigningState.Mode.SIGNING) {
+            PeerNetwork network = context.ports().network();
+            boolean hasFinalClaims = network.getPeerVersion(peer).supportsType(PeerMessage.Type.FINAL_CLAIM_REPLY);
+            network.send(
+                    peer,
+                    new RecoveryReply(
+                            request.nonce(),
+                            newestHeaders.get(context.getOwnIndex()),
+                            newestHeaders.get(peer),
+                            peerClaims.findClaim(peer),
+                            hasFinalClaims ? peerClaims.findFinalClaim(peer) : null));
         }
     }
 
@@ -168,6 +196,8 @@ public final class RecoveryProtocol {
             }
         }
         claims.recordClaim(reply.claim());
+        finalClaims.recordClaim(reply.finalClaim());
+        checkRivalFinalClaim();
         checkRivalClaim();
         SignedHeader header = reply.senderHeader();
         UnitReference newest = header == null ? new UnitReference(peer, 0, Digest.ZERO) : header.getReference();
@@ -177,16 +207,32 @@ public final class RecoveryProtocol {
     }
 
     public void handlePeerConnected(int peer) {
-        if (state != State.PERMITTED && context.getNowMillis() >= passStartMillis && !replies.containsKey(peer)) {
-            RecoveryRequest request =
-                    claims.createRequest(nonce, previousFence >= 0, passLifetime.getExtensionMillis());
-            context.ports().network().send(peer, request);
+        PeerVersion version = context.ports().network().getPeerVersion(peer);
+        // A request that is queued before the version is known would name no process.
+        if (state == State.PERMITTED
+                || context.getNowMillis() < passStartMillis
+                || replies.containsKey(peer)
+                || version == PeerVersion.NOT_CONNECTED) {
+            return;
         }
+        boolean hasFinalClaims = version.supportsType(PeerMessage.Type.PERMISSION_REQUEST);
+        boolean needsLease = hasFinalClaims && context.isVoting() && !signing.isRecovering() && !isContested;
+        context.ports()
+                .network()
+                .send(
+                        peer,
+                        new RecoveryRequest(
+                                nonce,
+                                previousFence >= 0 ? claims.findOwnClaim() : null,
+                                passLifetime.getExtensionMillis(),
+                                hasFinalClaims && state == State.FINALIZING ? finalClaims.findOwnClaim() : null,
+                                needsLease ? leases.registerOwnProcess() : null));
     }
 
     /** Returns when to call it again. */
     public long runStep() {
         claims.pollSignature();
+        finalClaims.pollSignature();
         checkOwnRound(graph.getNewestRound(context.getOwnIndex()));
         if (state != State.PERMITTED) {
             evaluateReplies();
@@ -225,9 +271,9 @@ public final class RecoveryProtocol {
         if (signing.getMode() != SigningState.Mode.SIGNING) {
             return CoreStatus.Phase.RECOVERING;
         }
-        return state == State.COLLECTING || state == State.CLAIMING
-                ? CoreStatus.Phase.STARTING
-                : CoreStatus.Phase.ACTIVE;
+        return state == State.PERMITTED || state == State.CONFIRMING
+                ? CoreStatus.Phase.ACTIVE
+                : CoreStatus.Phase.STARTING;
     }
 
     private void startPass(State newState, long delayMillis) {
@@ -250,8 +296,9 @@ public final class RecoveryProtocol {
 
     private void evaluateReplies() {
         int requiredCount = context.cluster().getCommittee().getQuorumSize() - (signing.isRecovering() ? 0 : 1);
-        // A confirmation uses only the own units that the replies show, so it need not wait for the repliers' units.
-        Collection<UnitReference> counted = state == State.CONFIRMING
+        boolean isFinalPass = state == State.FINALIZING;
+        // These passes use only the own units that the replies show, so they need not wait for the repliers' units.
+        Collection<UnitReference> counted = state == State.CONFIRMING || isFinalPass
                 ? replies.values()
                 : replies.values().stream().filter(this::isConfirmed).toList();
         if (counted.size() < requiredCount) {
@@ -269,12 +316,15 @@ public final class RecoveryProtocol {
             activeMillis = context.getNowMillis();
         }
         if (signing.isRecovering() || isContested) {
-            finishRecoveryPass(
-                    counted.stream().mapToLong(UnitReference::round).max().orElseThrow());
+            // The unconfirmed replies of a final pass may name any round.
+            long highestRound = isFinalPass
+                    ? finalFence - 1
+                    : counted.stream().mapToLong(UnitReference::round).max().orElseThrow();
+            finishRecoveryPass(highestRound, isFinalPass);
         }
     }
 
-    private void finishRecoveryPass(long highestRound) {
+    private void finishRecoveryPass(long highestRound, boolean isFinalPass) {
         SignedHeader ownHeader = newestHeaders.get(context.getOwnIndex());
         long ownRound = Math.max(
                 graph.getNewestRound(context.getOwnIndex()),
@@ -289,8 +339,16 @@ public final class RecoveryProtocol {
             return;
         }
         if (ownRound <= previousFence) {
+            // Peers keep only the highest final claim.
+            if (!isFinalPass || finalClaims.findRivalClaim() != null) {
+                finalFence = Math.max(fence, previousFence);
+                if (context.isVoting()) {
+                    finalFence = startClaimPass(State.FINALIZING, finalClaims, finalFence);
+                    return;
+                }
+            }
             if (signing.isRecovering()) {
-                signing.setFence(Math.max(fence, previousFence));
+                signing.setFence(finalFence);
             }
             previousFence = -1;
             isContested = false;
@@ -309,16 +367,21 @@ public final class RecoveryProtocol {
             return;
         }
         watchedFence = -1;
-        startPass(State.CLAIMING, 0);
+        previousFence = startClaimPass(State.CLAIMING, claims, fence);
+    }
+
+    /** Returns the round of the new claim. */
+    private long startClaimPass(State claimState, SigningClaims claimsOfKind, long minRound) {
+        startPass(claimState, 0);
         // No request leaves before the claim is durable.
         passStartMillis = Long.MAX_VALUE;
         long claimNonce = nonce;
         Runnable syncHandler = () -> {
             if (nonce == claimNonce) {
-                startPass(State.CLAIMING, 0);
+                startPass(claimState, 0);
             }
         };
-        previousFence = claims.createClaim(fence, () -> context.ports().store().requestSync(syncHandler));
+        return claimsOfKind.createClaim(minRound, () -> context.ports().store().requestSync(syncHandler));
     }
 
     private long drawPassIntervalMillis() {
@@ -345,6 +408,16 @@ public final class RecoveryProtocol {
             startPass(State.COLLECTING, 0);
         } else if (holderCount >= context.cluster().getCommittee().getQuorumSize() - 1) {
             claims.storeClaim(rival);
+        }
+    }
+
+    private void checkRivalFinalClaim() {
+        SigningClaim rival = finalClaims.findRivalClaim();
+        if (rival != null && signing.isAboveRecord(rival.round() + 1)) {
+            LOGGER.warn(
+                    "another process with this validator's keys may have signed above round={}, so this one recovers",
+                    rival.round());
+            restartRecovery();
         }
     }
 

@@ -46,6 +46,7 @@ public enum Domain {
     DEALING_REQUEST("dealing-request"),
     COMMITMENTS("commitments"),
     SIGNING_CLAIM("signing-claim"),
+    FINAL_SIGNING_CLAIM("final-signing-claim"),
     SIGNED_ROUND("signed-round");
 
     @SuppressWarnings("ImmutableEnumChecker") // Bytes is immutable.

@@ -53,7 +53,8 @@ final class FloodBehavior implements ByzantineBehavior {
         if (message.getMessage() instanceof RecoveryReply reply
                 && reply.requesterHeader() != null
                 && reply.requesterHeader().getHeader().round() >= FAR_FUTURE_ROUNDS) {
-            PeerMessage rewritten = new RecoveryReply(reply.nonce(), reply.senderHeader(), null, reply.claim());
+            PeerMessage rewritten =
+                    new RecoveryReply(reply.nonce(), reply.senderHeader(), null, reply.claim(), reply.finalClaim());
             return context.replaceMessage(message, rewritten);
         }
         return message;

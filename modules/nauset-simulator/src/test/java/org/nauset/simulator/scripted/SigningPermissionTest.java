@@ -7,17 +7,21 @@ import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
+import org.nauset.consensus.message.RecoveryRequest.SigningProcess;
 import org.nauset.consensus.message.SigningClaim;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.ValidatorDisk;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
@@ -125,16 +129,20 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(round);
     }
 
-    /** A known issue: the claimant may have signed the round that the quorum now needs, and have sent it only to the stopped validator. */
+    /** The claimant may have signed the round that the quorum now needs, and have sent it only to the stopped validator. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void returningInstanceSkipsTheRoundsThatAClaimantMayHaveSigned() {
         cluster.limitRounds(0, 0);
         cluster.dropDeliveries(
                 delivery -> delivery.message() instanceof RecoveryReply reply && reply.nonce() == CLAIM_NONCE);
         cluster.runFor(500);
         long lastRound = cluster.getValidator(0).getHighestSentRound();
-        sendClaim(0, cluster.getStatus(1).quorumRound() + 1);
+        long fence = cluster.getStatus(1).quorumRound() + 1;
+        cluster.simulation
+                .getNetwork()
+                .createPort(0)
+                .broadcast(new RecoveryRequest(
+                        CLAIM_NONCE, signClaim(false, 0, fence), 0, signClaim(true, 0, fence), null));
         cluster.runFor(200);
         cluster.stopValidator(0);
         cluster.runFor(8000);
@@ -147,6 +155,60 @@ class SigningPermissionTest {
         assertThat(cluster.getValidator(0).getHighestSentRound()).isEqualTo(lastRound);
         cluster.startValidator(1);
         cluster.waitUntil("a unit", () -> cluster.getValidator(0).getHighestSentRound() > lastRound);
+    }
+
+    /** The standby's only unit reaches nobody. The simulator fails the test if the first site signs that round too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningFirstSiteDoesNotRepeatTheUnitOfItsStandby(boolean peersLosePower) {
+        cluster = new ScriptedCluster(_ -> {});
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(0);
+        Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();
+        cluster.wipeDisk(0);
+        cluster.startValidator(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.message() instanceof UnitMessage);
+        cluster.limitRounds(round + 1);
+        cluster.limitRounds(0, round + 2);
+        cluster.waitUntil("the standby's unit", () -> cluster.getValidator(0).getHighestSentRound() == round + 2);
+        cluster.stopValidator(0);
+        cluster.runFor(100);
+        cluster.dropDeliveries(_ -> false);
+        if (peersLosePower) {
+            new ScriptedChanges(cluster).cutPowerOfAll();
+        }
+
+        restoreFirstDisk.run();
+        cluster.getValidator(0).getWitness().eraseRound();
+        cluster.startValidator(0);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getStatus(1).newestRounds().getFirst()).isEqualTo(round);
+        cluster.resumeRounds();
+        cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void abortedPromotionAndALostDiskDoNotStopTheCluster() {
+        cluster = new ScriptedCluster(_ -> {});
+        cluster.waitForHeight(10);
+        cluster.stopValidator(0);
+        Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();
+        cluster.wipeDisk(0);
+        cluster.startValidator(0);
+        cluster.runFor(3000);
+        cluster.stopValidator(1);
+        cluster.runFor(10_000);
+        cluster.stopValidator(0);
+
+        restoreFirstDisk.run();
+        cluster.startValidator(0);
+        cluster.runFor(15_000);
+        cluster.wipeDisk(1);
+        cluster.startValidator(1);
+
+        cluster.waitForIdenticalBlocks(10);
     }
 
     @Test
@@ -195,20 +257,69 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(INDEX).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
     }
 
-    /** A known issue: peers answer both of two instances that start at once from copies of one disk. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void instanceDoesNotSignBesideACopyThatHasJustGotItsPermission() {
+        AtomicLong previousId = new AtomicLong();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() == INDEX
+                    && delivery.message() instanceof RecoveryRequest request
+                    && request.process() != null) {
+                previousId.compareAndSet(0, request.process().id());
+            }
+        });
+        cluster.waitUntil("a request", () -> previousId.get() != 0);
         long round = cluster.pauseRounds();
-        cluster.stopValidator(INDEX);
-        otherInstance.network.broadcast(new RecoveryRequest(1));
+        otherInstance.network.broadcast(new RecoveryRequest(1, null, 0, null, new SigningProcess(1, previousId.get())));
         cluster.runFor(100);
+        cluster.stopValidator(INDEX);
 
         cluster.resumeRounds();
         cluster.startValidator(INDEX);
         cluster.runFor(1500);
 
         assertThat(cluster.getStatus(INDEX).lastSignedRound()).isEqualTo(round);
+    }
+
+    @Test
+    void secondCopyOfADiskSignsOnlyAfterThePermissionOfTheFirstHasEnded() {
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(0);
+        Runnable restoreCopy = cluster.getValidator(0).getDisk().createBackup();
+        cluster.startValidator(0);
+        cluster.runFor(200);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
+        cluster.stopValidator(0);
+
+        restoreCopy.run();
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+        cluster.runFor(4500);
+
+        assertThat(cluster.getStatus(0).lastSignedRound()).isEqualTo(round);
+        cluster.runFor(1500);
+        assertThat(cluster.getStatus(0).lastSignedRound()).isGreaterThan(round);
+    }
+
+    @Test
+    void leaseOfACopyOutlastsItsEpoch() {
+        cluster = new ScriptedCluster(script -> script.protocolVersion = ProtocolRules.SESSION_VERSION);
+        cluster.limitRounds(0, 0);
+        cluster.runFor(200);
+        cluster.stopValidator(0);
+        Runnable restoreCopy = cluster.getValidator(0).getDisk().createBackup();
+        cluster.startValidator(0);
+        cluster.runFor(200);
+        cluster.stopValidator(0);
+        new ScriptedChanges(cluster).activateNewestVersion();
+
+        restoreCopy.run();
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+        cluster.runFor(2000);
+
+        assertThat(cluster.getProcess(0).getEpochStatus().epoch().getNumber()).isEqualTo(1);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.STARTING);
+        cluster.waitForIdenticalBlocks(10);
     }
 
     @Test
@@ -362,13 +473,20 @@ class SigningPermissionTest {
     }
 
     private void sendClaim(int index, long round) {
-        SigningClaim claim = SigningClaim.sign(
+        cluster.simulation
+                .getNetwork()
+                .createPort(index)
+                .broadcast(new RecoveryRequest(CLAIM_NONCE, signClaim(false, index, round), 0));
+    }
+
+    private SigningClaim signClaim(boolean isFinal, int index, long round) {
+        return SigningClaim.sign(
                 cluster.getSigningContext(),
                 cluster.keys.validatorKeys().get(index).validatorKey(),
+                isFinal,
                 index,
                 round,
                 1);
-        cluster.simulation.getNetwork().createPort(index).broadcast(new RecoveryRequest(CLAIM_NONCE, claim, 0));
     }
 
     private void restoreBackupWithoutTheNewestUnit(Runnable restoreKeyDirectory) {

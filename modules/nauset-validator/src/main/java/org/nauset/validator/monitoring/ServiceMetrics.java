@@ -80,7 +80,7 @@ public final class ServiceMetrics {
                 member);
         metrics.addGauge(
                 "member_outdated_clients",
-                "Keys that have called within a day, and whose programs lack the newest protocol version. The"
+                "Keys that have called within a day, and whose programs lack a protocol version that clients need. The"
                         + " log names each once.",
                 () -> server.getCounters().getOutdatedClients().countClients(memberIndex),
                 "member",

@@ -2,7 +2,6 @@ package org.nauset.consensus;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 import org.nauset.consensus.block.BlockBuilder;
 import org.nauset.consensus.block.CertifiedChain;
 import org.nauset.consensus.context.CoreContext;
@@ -11,6 +10,7 @@ import org.nauset.consensus.dag.PendingUnits;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.fetch.DeliveryTracker;
 import org.nauset.consensus.fork.ForkHandler;
+import org.nauset.consensus.message.LagNotice;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.Ping;
 import org.nauset.consensus.message.Pong;
@@ -31,6 +31,9 @@ final class StatusExchange {
     /** Without a checkpoint for this long, a share may have been lost. */
     private static final long CHECKPOINT_TIMEOUT_MILLIS = 1000;
 
+    /** A slow peer's statuses may be further apart than MAX_INTERVAL_MILLIS. */
+    private static final long LAG_LIFETIME_MILLIS = 2000;
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final PendingUnits pendingUnits;
@@ -41,7 +44,11 @@ final class StatusExchange {
     private final ForkHandler forks;
     private final BitSet newConnections = new BitSet();
     private final long[] repeatedMillis;
+    /** By peer, until when each status to it is accompanied by a {@link LagNotice}. */
+    private final long[] laggingUntilMillis;
+
     private long sentMillis;
+    private boolean isSuspended;
 
     StatusExchange(
             CoreContext context,
@@ -61,6 +68,8 @@ final class StatusExchange {
         this.creator = creator;
         this.forks = forks;
         repeatedMillis = new long[context.getValidatorCount()];
+        laggingUntilMillis = new long[context.getValidatorCount()];
+        Arrays.fill(laggingUntilMillis, Long.MIN_VALUE);
         sentMillis = context.getNowMillis();
         Arrays.fill(repeatedMillis, sentMillis - MIN_REPEAT_INTERVAL_MILLIS);
     }
@@ -77,6 +86,8 @@ final class StatusExchange {
     }
 
     void handleStatus(int peer, PeerStatus status) {
+        boolean isLagging = chain.getCertifiedHeight() > status.certifiedHeight() + LagNotice.MIN_LAG_BLOCKS;
+        laggingUntilMillis[peer] = isLagging ? context.getNowMillis() + LAG_LIFETIME_MILLIS : Long.MIN_VALUE;
         long settledMillis = deliveries.getSettledMillis(peer);
         if (settledMillis > repeatedMillis[peer]
                 && context.getNowMillis() >= repeatedMillis[peer] + MIN_REPEAT_INTERVAL_MILLIS) {
@@ -91,12 +102,19 @@ final class StatusExchange {
     }
 
     /** Returns when to call it again. */
-    long sendStatusesIfDue(boolean isFlushing) {
-        if (context.getNowMillis() >= sentMillis + (isFlushing ? MIN_INTERVAL_MILLIS : MAX_INTERVAL_MILLIS)) {
+    long sendStatusesIfDue(boolean isFlushing, boolean isSuspendedNow) {
+        if (context.getNowMillis() >= sentMillis + (isFlushing ? MIN_INTERVAL_MILLIS : MAX_INTERVAL_MILLIS)
+                || isSuspendedNow != isSuspended) {
+            isSuspended = isSuspendedNow;
             sentMillis = context.getNowMillis();
-            IntStream.range(0, context.getValidatorCount())
-                    .filter(peer -> peer != context.getOwnIndex())
-                    .forEach(this::sendStatus);
+            for (int peer = 0; peer < context.getValidatorCount(); peer++) {
+                if (peer != context.getOwnIndex()) {
+                    sendStatus(peer);
+                }
+                if (sentMillis < laggingUntilMillis[peer]) {
+                    context.ports().network().send(peer, new LagNotice(createStatus(peer)));
+                }
+            }
         }
         return sentMillis + MAX_INTERVAL_MILLIS;
     }
@@ -114,16 +132,15 @@ final class StatusExchange {
     }
 
     private void sendStatus(int peer) {
-        long firstRetainedHeight = context.ports().store().getArchive().getFirstRetainedHeight();
-        context.ports()
-                .network()
-                .send(
-                        peer,
-                        new PeerStatus(
-                                chain.getCertifiedHeight(),
-                                chain.getDurableSnapshotHeight(),
-                                firstRetainedHeight,
-                                getReceivedRound(peer),
-                                forks.copyForkers()));
+        context.ports().network().send(peer, createStatus(peer));
+    }
+
+    private PeerStatus createStatus(int peer) {
+        return new PeerStatus(
+                chain.getCertifiedHeight(),
+                chain.getDurableSnapshotHeight(),
+                context.ports().store().getArchive().getFirstRetainedHeight(),
+                isSuspended ? PeerStatus.SUSPENDED_ROUND : getReceivedRound(peer),
+                forks.copyForkers());
     }
 }

@@ -10,11 +10,14 @@ import org.nauset.protocol.genesis.Genesis;
  * What the sender holds, so that the recipient repeats what was lost. Heights are unproven hints.
  *
  * @param snapshotHeight the height of the sender's newest snapshot that survives a power loss
- * @param recipientRound the highest round of the recipient's units that the sender holds or has ordered
+ * @param recipientRound the highest round of the recipient's units that the sender holds or has ordered, or SUSPENDED_ROUND
  */
 public record PeerStatus(
         long certifiedHeight, long snapshotHeight, long firstRetainedHeight, long recipientRound, BitSet knownForkers)
         implements PeerMessage {
+
+    /** The sender needs no unit of any round, and no other round traffic. Release 0.4.0 then only stops its repetitions. */
+    public static final long SUSPENDED_ROUND = ByteReader.MAX_COUNTER / 2;
 
     /** About this many validators announce a block to each follower. */
     private static final int ANNOUNCER_COUNT = 8;
@@ -36,6 +39,10 @@ public record PeerStatus(
                 reader.readCounter("firstRetainedHeight"),
                 reader.readCounter("recipientRound"),
                 reader.readBitSet("knownForkers", Genesis.MAX_VALIDATOR_COUNT));
+    }
+
+    public boolean isSuspended() {
+        return recipientRound == SUSPENDED_ROUND;
     }
 
     @Override

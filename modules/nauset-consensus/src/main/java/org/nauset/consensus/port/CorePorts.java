@@ -20,4 +20,8 @@ public record CorePorts(
             ParentOverride parentOverride) {
         this(clock, tasks, network, store, envelopes, blockListener, parentOverride, CoreTracer.NONE);
     }
+
+    public CorePorts withNetwork(PeerNetwork newNetwork) {
+        return new CorePorts(clock, tasks, newNetwork, store, envelopes, blockListener, parentOverride, tracer);
+    }
 }

@@ -62,18 +62,15 @@ final class BlockDownload extends Download {
             return appendPart(cluster, parts.getFirst());
         }
         MalformedException.checkRange("blockCount", parts.size(), 1, blockCount);
-        List<CertifiedBlock> blocks = new ArrayList<>();
-        for (BlockReply.Part part : parts) {
-            verifyCheckpoint(cluster, part.checkpoint(), firstHeight + blocks.size());
-            blocks.add(verifyContent(part));
-        }
-        return blocks;
+        verifyCheckpoints(
+                cluster, parts.stream().map(BlockReply.Part::checkpoint).toList());
+        return parts.stream().map(BlockDownload::verifyContent).toList();
     }
 
     private List<CertifiedBlock> appendPart(ClusterContext cluster, BlockReply.Part part) {
         if (partialBlock == null) {
             // The certified header bounds what the further replies may add.
-            verifyCheckpoint(cluster, part.checkpoint(), firstHeight);
+            verifyCheckpoints(cluster, List.of(part.checkpoint()));
             CertifiedBlock.verifyBatch(part.checkpoint().header(), new Batch(part.batch(), part.records()));
             partialBlock = new BlockReply.Part(
                     part.checkpoint(), part.batch(), part.records(), part.inboxLengths(), 0, new ArrayList<>());
@@ -99,9 +96,22 @@ final class BlockDownload extends Download {
         return part.entries().size() == part.checkpoint().header().entryCount();
     }
 
-    private static void verifyCheckpoint(ClusterContext cluster, Checkpoint checkpoint, long expectedHeight) {
-        MalformedException.checkRange("height", checkpoint.header().height(), expectedHeight, expectedHeight);
-        checkpoint.verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
+    /** One pairing checks all of them. Only if that fails are they checked singly, which names the invalid one. */
+    private void verifyCheckpoints(ClusterContext cluster, List<Checkpoint> checkpoints) {
+        List<byte[]> messages = new ArrayList<>();
+        List<byte[]> signatures = new ArrayList<>();
+        for (Checkpoint checkpoint : checkpoints) {
+            long expectedHeight = firstHeight + messages.size();
+            MalformedException.checkRange("height", checkpoint.header().height(), expectedHeight, expectedHeight);
+            messages.add(Checkpoint.createMessage(
+                    cluster.getSigningContext(), checkpoint.header().computeDigest()));
+            signatures.add(checkpoint.signature().toByteArray());
+        }
+        if (checkpoints.size() == 1
+                || !cluster.getSchemes().verifySignatures(cluster.getCheckpointKey(), messages, signatures)) {
+            checkpoints.forEach(
+                    checkpoint -> checkpoint.verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey()));
+        }
     }
 
     private static CertifiedBlock verifyContent(BlockReply.Part part) {

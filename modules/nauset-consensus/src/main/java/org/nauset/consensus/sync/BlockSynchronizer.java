@@ -57,8 +57,21 @@ final class BlockSynchronizer {
         return waitingBlocks.containsKey(height);
     }
 
+    /**
+     * Applies about as many blocks as one reply holds. More would starve other input, and fewer would let that input starve a
+     * slow validator's blocks. Returns true if it has stopped at that limit.
+     */
+    boolean applyBlocks() {
+        for (int count = blockDownloads.getMaxBlockCount(); count > 0; count--) {
+            if (!applyNextBlock()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Passes the blocks up to the certified height to backfill. Returns true if it has applied the block above them. */
-    boolean applyNextBlock() {
+    private boolean applyNextBlock() {
         while (!waitingBlocks.isEmpty() && waitingBlocks.firstKey() <= chain.getCertifiedHeight()) {
             backfill.storeBlock(waitingBlocks.pollFirstEntry().getValue());
         }

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses between deciding blocks from units and downloading them. See journal/catch-up.md.
+ * Chooses between deciding blocks from units and downloading them. See journal/catch-up.md, and {@link SuspensionPolicy}.
  *
  * <p>{@link #selectState} holds every transition. The first matching row applies; "held" means that {@link HeldUnits}
  * decide the next height.
@@ -20,9 +20,11 @@ import org.slf4j.LoggerFactory;
  * any                             a snapshot behind, not held, in the first 3 s   AWAITING_SNAPSHOT
  * any                             far behind, not held                            DOWNLOADING
  * any                             this validator does not vote                    OBSERVING
+ * any                             the rounds are suspended                        OBSERVING
+ * any                             for 600 ms after a resumption for a slowdown    STALLED
+ * any                             for 12 blocks after another resumption          DOWNLOADING
  * any                             a peer is ahead, no block for 600 ms            STALLED
  * any                             lagging, the cluster has no block for 600 ms    STALLED
- * any                             lagging, short of CPU                           STALLED
  * any                             far behind                                      REPLAYING
  * REPLAYING                       lagging                                         REPLAYING
  * AWAITING_SNAPSHOT, DOWNLOADING  below the target and the cluster's height       DOWNLOADING
@@ -57,10 +59,16 @@ final class CatchUpPolicy {
     private static final int FAR_BEHIND_BLOCKS = 24;
 
     /** A validator that keeps up is at most about three blocks behind the cluster. */
-    private static final int LAG_BLOCKS = 5;
+    static final int LAG_BLOCKS = 5;
 
     /** About as many rounds as can wait, as pending units, for a delayed connection. */
     private static final int MAX_IN_FLIGHT_ROUNDS = 256;
+
+    /** Downloads of larger blocks are slower than the cluster. The standard load makes blocks of 1 to 3 MB. */
+    private static final long MAX_FOLLOWED_BLOCK_BYTES = 3L * PeerMessage.SYNC_REPLY_BYTES;
+
+    /** These blocks after a suspension hold units whose attestations were not received, so downloading them is cheaper. */
+    private static final int RESUMPTION_BLOCKS = 12;
 
     private static final long STALL_MILLIS = 600;
 
@@ -84,7 +92,8 @@ final class CatchUpPolicy {
     private final PeerHeights peerHeights;
     private final PeerPool sources;
     private final HeldUnits heldUnits;
-    private final BooleanSupplier isShortOfCpu;
+    private final BooleanSupplier isSigning;
+    private final SuspensionPolicy suspension = new SuspensionPolicy();
     private final HeightProgress clusterProgress = new HeightProgress(LAG_BLOCKS, CLUSTER_PROGRESS_MILLIS);
     private final HeightProgress blockProgress = new HeightProgress(1, STALL_MILLIS);
     private final HeightProgress arrivalProgress = new HeightProgress(1, BLOCK_TIMEOUT_MILLIS);
@@ -99,6 +108,9 @@ final class CatchUpPolicy {
 
     private long behindSinceMillis;
 
+    /** The end of the downloads that follow a suspension. */
+    private long resumptionEndMillis = Long.MIN_VALUE;
+
     private long farBehindSinceMillis = Long.MAX_VALUE;
 
     CatchUpPolicy(
@@ -107,13 +119,13 @@ final class CatchUpPolicy {
             PeerHeights peerHeights,
             PeerPool sources,
             HeldUnits heldUnits,
-            BooleanSupplier isShortOfCpu) {
+            BooleanSupplier isSigning) {
         this.context = context;
         this.chain = chain;
         this.peerHeights = peerHeights;
         this.sources = sources;
         this.heldUnits = heldUnits;
-        this.isShortOfCpu = isShortOfCpu;
+        this.isSigning = isSigning;
     }
 
     void start() {
@@ -122,6 +134,15 @@ final class CatchUpPolicy {
 
     boolean isObserving() {
         return state == State.OBSERVING;
+    }
+
+    boolean isSuspended() {
+        return suspension.isSuspended();
+    }
+
+    /** True if this validator has recently been too slow for the rounds. */
+    boolean isTooSlow() {
+        return suspension.isTooSlow(context.getNowMillis());
     }
 
     boolean isAwaitingSnapshot() {
@@ -137,9 +158,9 @@ final class CatchUpPolicy {
         return Math.min(targetHeight, arrivedHeight);
     }
 
-    /** True if peers may still wait for this validator's share of height. */
+    /** True if peers may still wait for this validator's share of height. A slow validator sends none that an honest peer's block replaces. */
     boolean isRecent(long height) {
-        return height > peerHeights.getClusterHeight() - FAR_BEHIND_BLOCKS;
+        return height > peerHeights.getClusterHeight() - (isTooSlow() && isDownloading() ? 0 : FAR_BEHIND_BLOCKS);
     }
 
     /** The critical workers are idle while nothing is decided, and the background ones starve on a busy host. */
@@ -153,7 +174,7 @@ final class CatchUpPolicy {
 
     /** False while this validator needs its CPU to catch up. */
     boolean shouldAttest() {
-        return state == State.FOLLOWING || state == State.STALLED;
+        return (state == State.FOLLOWING || state == State.STALLED) && !(isTooSlow() && isLagging());
     }
 
     /** False while downloads will overtake anything decided here. */
@@ -201,6 +222,7 @@ final class CatchUpPolicy {
         long nearestSnapshotHeight = roundDownToSnapshot(peerHeights.getClusterHeight()
                 + context.cluster().getParameters().snapshotInterval() / 2);
         heldUnits.retainUnits(peerHeights.getClusterHeight(), isFarBehind() ? nearestSnapshotHeight : 0);
+        updateSuspension(nowMillis);
         State nextState = selectState(nowMillis);
         if (nextState != state) {
             LOGGER.debug(
@@ -213,13 +235,46 @@ final class CatchUpPolicy {
         }
         if (state == State.REPLAYING) {
             targetHeight = 0;
-        } else if (state == State.STALLED || state == State.OBSERVING) {
+        } else if (state == State.STALLED || (state == State.OBSERVING && !isSuspended())) {
             // A single claim may be a lie, so it extends the target only a little.
             targetHeight = Math.min(peerHeights.getHighestHeight(), chain.getDecidedHeight() + FAR_BEHIND_BLOCKS);
             if (mustCloseLag()) {
                 targetHeight = Math.max(targetHeight, peerHeights.getClusterHeight());
             }
         }
+    }
+
+    private void updateSuspension(long nowMillis) {
+        boolean wasSuspended = isSuspended();
+        suspension.recordHeights(
+                nowMillis,
+                chain.getCertifiedHeight(),
+                peerHeights.getAnnouncedHeight(),
+                isDownloading() || !heldUnits.hasAdmittedRound(peerHeights.getQuorumHeight()),
+                isSigning.getAsBoolean()
+                        && !sources.isOwnLinkSlow()
+                        && chain.getRecentBlockBytes() <= MAX_FOLLOWED_BLOCK_BYTES);
+        if (isSuspended() != wasSuspended) {
+            LOGGER.info(
+                    "{} at certifiedHeight={}, clusterHeight={}",
+                    wasSuspended ? "resuming the rounds" : "too slow for the rounds; following by blocks",
+                    chain.getCertifiedHeight(),
+                    peerHeights.getAnnouncedHeight());
+        }
+        if (isSuspended()) {
+            resumptionEndMillis = nowMillis + BLOCK_TIMEOUT_MILLIS;
+            targetHeight = peerHeights.getClusterHeight();
+        } else if (suspension.hasClusterSlowed(nowMillis)) {
+            resumptionEndMillis = Math.min(resumptionEndMillis, nowMillis + STALL_MILLIS);
+        } else if (wasSuspended) {
+            targetHeight = peerHeights.getClusterHeight() + RESUMPTION_BLOCKS;
+        } else if (chain.getCertifiedHeight() >= targetHeight) {
+            resumptionEndMillis = Long.MIN_VALUE;
+        }
+    }
+
+    private boolean isResuming(long nowMillis) {
+        return nowMillis < resumptionEndMillis;
     }
 
     private State selectState(long nowMillis) {
@@ -230,8 +285,11 @@ final class CatchUpPolicy {
                     : State.DOWNLOADING;
         }
         // Before f + 1 statuses have arrived, it is unknown whether a snapshot will skip the next blocks.
-        if (!context.isVoting() && peerHeights.getClusterHeight() > 0) {
+        if (isSuspended() || (!context.isVoting() && peerHeights.getClusterHeight() > 0)) {
             return State.OBSERVING;
+        }
+        if (isResuming(nowMillis)) {
+            return suspension.hasClusterSlowed(nowMillis) ? State.STALLED : State.DOWNLOADING;
         }
         if (getStallMillis() >= STALL_MILLIS + computeDownloadMillis() || mustCloseLag()) {
             return State.STALLED;
@@ -245,14 +303,9 @@ final class CatchUpPolicy {
                 : State.FOLLOWING;
     }
 
-    /**
-     * True if the cluster may be waiting for this validator's shares, which it can sign only after the certified blocks, or if
-     * deciding is too slow to close the lag before that happens.
-     */
+    /** True if the cluster may be waiting for this validator's shares, which it can sign only after the certified blocks. */
     private boolean mustCloseLag() {
-        return isLagging()
-                && (!blockProgress.isRising(context.getNowMillis()) || isShortOfCpu.getAsBoolean())
-                && computeDownloadMillis() == 0;
+        return isLagging() && !blockProgress.isRising(context.getNowMillis()) && computeDownloadMillis() == 0;
     }
 
     /**

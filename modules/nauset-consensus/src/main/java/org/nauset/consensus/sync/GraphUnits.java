@@ -54,6 +54,11 @@ public final class GraphUnits implements HeldUnits {
     }
 
     @Override
+    public boolean hasAdmittedRound(long round) {
+        return graph.getQuorumRound() >= round;
+    }
+
+    @Override
     public boolean hasOverflowedAbove(long round) {
         return pendingUnits.getHighestEvictedRound() > round;
     }

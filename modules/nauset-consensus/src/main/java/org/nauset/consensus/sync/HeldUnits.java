@@ -13,6 +13,11 @@ public interface HeldUnits {
         public void retainUnits(long clusterHeight, long snapshotHeight) {}
 
         @Override
+        public boolean hasAdmittedRound(long round) {
+            return false;
+        }
+
+        @Override
         public boolean hasOverflowedAbove(long round) {
             return false;
         }
@@ -23,6 +28,9 @@ public interface HeldUnits {
 
     /** @param snapshotHeight the height from which this validator expects to decide, or 0 if it will skip nothing */
     void retainUnits(long clusterHeight, long snapshotHeight);
+
+    /** True if the DAG has a quorum of round. */
+    boolean hasAdmittedRound(long round);
 
     /** True if a unit above round was dropped for lack of memory. */
     boolean hasOverflowedAbove(long round);

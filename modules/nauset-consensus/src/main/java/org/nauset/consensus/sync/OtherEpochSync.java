@@ -103,7 +103,7 @@ public final class OtherEpochSync {
 
     /** The heights that {@link #downloadHistory} can expect. */
     public LongRanges findOfferedHeights() {
-        peerHeights.refreshHeights();
+        peerHeights.refreshHeights(/* usesNotices= */ false);
         return backfill.findClaimedHeights();
     }
 
@@ -112,7 +112,7 @@ public final class OtherEpochSync {
             return false;
         }
         nextPollMillis = context.getNowMillis() + POLL_INTERVAL_MILLIS;
-        peerHeights.refreshHeights();
+        peerHeights.refreshHeights(/* usesNotices= */ false);
         sources.expireRequests();
         return !context.ports().store().isFull();
     }

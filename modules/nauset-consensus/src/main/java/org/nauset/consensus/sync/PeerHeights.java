@@ -1,11 +1,14 @@
 package org.nauset.consensus.sync;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.message.LagNotice;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.protocol.genesis.Committee;
 
@@ -16,7 +19,11 @@ public final class PeerHeights {
 
     private record Claim(PeerStatus status, long receivedMillis) {}
 
+    private static final BinaryOperator<Claim> HIGHER_CLAIM = BinaryOperator.maxBy(
+            Comparator.comparingLong(claim -> claim.status().certifiedHeight()));
+
     private final CoreContext context;
+    private final Map<Integer, Claim> notices = new TreeMap<>();
     private final Map<Integer, Claim> claims = new TreeMap<>();
     /** By peer. These do not expire, because a status may be queued behind seconds of units. */
     private final long[] lastClaimedHeights;
@@ -25,6 +32,7 @@ public final class PeerHeights {
     private long newestClaimedHeight;
 
     private long clusterHeight;
+    private long announcedHeight;
     private long quorumHeight;
     private long highestHeight;
     private long confirmedHeight;
@@ -41,17 +49,30 @@ public final class PeerHeights {
         claims.put(peer, new Claim(status, context.getNowMillis()));
     }
 
+    public void recordNotice(int peer, LagNotice notice) {
+        notices.put(peer, new Claim(notice.status(), context.getNowMillis()));
+    }
+
     boolean hasNewClaimAbove(long height) {
         return newestClaimedHeight > height;
     }
 
-    /** Forgets silent peers and recomputes the heights. */
-    void refreshHeights() {
+    /**
+     * Forgets silent peers and recomputes the heights.
+     *
+     * @param usesNotices if false, only the announced height counts them, so that no block is downloaded whose units are queued
+     */
+    void refreshHeights(boolean usesNotices) {
         newestClaimedHeight = 0;
         long expiryMillis = context.getNowMillis() - CLAIM_TIMEOUT_MILLIS;
         claims.values().removeIf(claim -> claim.receivedMillis() < expiryMillis);
+        notices.values().removeIf(notice -> notice.receivedMillis() < expiryMillis);
+        Map<Integer, Claim> highestClaims = usesNotices ? claims : new TreeMap<>(claims);
+        notices.forEach((peer, notice) -> highestClaims.merge(peer, notice, HIGHER_CLAIM));
         Committee committee = context.cluster().getCommittee();
-        long[] heights = sortClaims(PeerStatus::certifiedHeight);
+        announcedHeight =
+                getHeightByRank(sortClaims(highestClaims, PeerStatus::certifiedHeight), committee.getFaultBound() + 1);
+        long[] heights = sortClaims(claims, PeerStatus::certifiedHeight);
         highestHeight = getHeightByRank(heights, 1);
         clusterHeight = getHeightByRank(heights, committee.getFaultBound() + 1);
         long[] connectedHeights = IntStream.range(0, lastClaimedHeights.length)
@@ -62,7 +83,7 @@ public final class PeerHeights {
                 .sorted()
                 .toArray();
         quorumHeight = getHeightByRank(connectedHeights, committee.getQuorumSize());
-        long[] snapshotHeights = sortClaims(PeerStatus::snapshotHeight);
+        long[] snapshotHeights = sortClaims(claims, PeerStatus::snapshotHeight);
         confirmedHeight = getHeightByRank(snapshotHeights, committee.getFaultBound() + 1);
         replicatedHeight = getHeightByRank(snapshotHeights, committee.getQuorumSize() - 1);
     }
@@ -88,6 +109,11 @@ public final class PeerHeights {
         return clusterHeight;
     }
 
+    /** Like {@link #getClusterHeight}, but including the notices that have overtaken queued statuses. */
+    long getAnnouncedHeight() {
+        return announcedHeight;
+    }
+
     /** The q-th highest claim. A status follows its sender's earlier units, so q creators' units have arrived up to it. */
     long getQuorumHeight() {
         return quorumHeight;
@@ -107,7 +133,7 @@ public final class PeerHeights {
         return claim == null ? null : claim.status();
     }
 
-    private long[] sortClaims(ToLongFunction<PeerStatus> heightGetter) {
+    private static long[] sortClaims(Map<Integer, Claim> claims, ToLongFunction<PeerStatus> heightGetter) {
         return claims.values().stream()
                 .map(Claim::status)
                 .mapToLong(heightGetter)

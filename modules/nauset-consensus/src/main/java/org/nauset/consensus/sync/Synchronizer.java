@@ -49,19 +49,20 @@ public final class Synchronizer {
         this(context, chain, peerHeights, reports, HeldUnits.NONE, () -> false);
     }
 
+    /** @param isSigning false while the validator recovers its signing record, for which it needs its peers' units */
     public Synchronizer(
             CoreContext context,
             CertifiedChain chain,
             PeerHeights peerHeights,
             HistoryReports reports,
             HeldUnits heldUnits,
-            BooleanSupplier isShortOfCpu) {
+            BooleanSupplier isSigning) {
         this.context = context;
         this.chain = chain;
         this.peerHeights = peerHeights;
         this.reports = reports;
         sources = new PeerPool(context, peerHeights);
-        policy = new CatchUpPolicy(context, chain, peerHeights, sources, heldUnits, isShortOfCpu);
+        policy = new CatchUpPolicy(context, chain, peerHeights, sources, heldUnits, isSigning);
         blockDownloads = new BlockDownloads(context, chain::getCertifiedHeight, sources, this::handleDownloadResult);
         snapshots = new SnapshotSynchronizer(context, chain, peerHeights, sources, policy);
         backfill = new Backfill(context, chain, peerHeights, reports, sources, blockDownloads);
@@ -92,15 +93,15 @@ public final class Synchronizer {
         installSnapshotIfConfirmed();
     }
 
-    /** Applies at most one downloaded block, so that other input is not starved. Returns when to call it again. */
+    /** Returns when to call it again. */
     public long runStep() {
         long nowMillis = context.getNowMillis();
-        if (blocks.applyNextBlock()) {
-            return nowMillis;
-        }
+        boolean hasMoreBlocks = blocks.applyBlocks();
         if (nowMillis >= nextPollMillis
-                || (policy.isObserving() && peerHeights.hasNewClaimAbove(chain.getCertifiedHeight()))) {
-            peerHeights.refreshHeights();
+                || (policy.isObserving()
+                        && !policy.isSuspended()
+                        && peerHeights.hasNewClaimAbove(chain.getCertifiedHeight()))) {
+            peerHeights.refreshHeights(policy.isTooSlow());
             installSnapshotIfConfirmed();
             expireRequests();
             policy.updateState(nowMillis);
@@ -109,11 +110,21 @@ public final class Synchronizer {
             reports.sendReportIfDue();
             nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
         }
-        return nextPollMillis;
+        return hasMoreBlocks ? nowMillis : nextPollMillis;
     }
 
     public boolean isFarBehind() {
         return policy.isFarBehind();
+    }
+
+    /** True if an honest peer has certified several more blocks. */
+    public boolean isLagging() {
+        return policy.isLagging();
+    }
+
+    /** True while this validator follows by blocks, and wants no round traffic. */
+    public boolean isSuspended() {
+        return policy.isSuspended();
     }
 
     public boolean shouldFetchUnits() {
@@ -167,7 +178,10 @@ public final class Synchronizer {
 
     private void startBackfill(long backlogBytes) {
         long nowMillis = context.getNowMillis();
-        if (nowMillis >= throttledUntilMillis && !policy.isLagging()) {
+        if (policy.isTooSlow() && policy.isLagging()) {
+            return;
+        }
+        if (nowMillis >= throttledUntilMillis && !policy.isLagging() && !policy.isTooSlow()) {
             backfill.startDownloads(backlogBytes > MAX_BACKFILL_BACKLOG_BYTES ? 1 : MAX_BACKFILL_DOWNLOADS);
         } else if (nowMillis >= nextBackfillMillis) {
             nextBackfillMillis = nowMillis + THROTTLED_INTERVAL_MILLIS;

@@ -18,8 +18,6 @@ public final class WorkerBacklog implements TaskRunner {
     /** After a pause of the process, the late tasks end together. They halve the prefetch once, which is no shortage. */
     private static final long MIN_REDUCTION_INTERVAL_MILLIS = 150;
 
-    private static final int SHORTAGE_ROUND_COUNT = MAX_PREFETCH_ROUND_COUNT / 4;
-
     /** So many timely tasks add one round to the prefetch. */
     private static final int TASK_COUNT_PER_ROUND = 16;
 
@@ -46,10 +44,6 @@ public final class WorkerBacklog implements TaskRunner {
     /** How many rounds above the one that the orderer needs may have their beacon computed. */
     public int getPrefetchRoundCount() {
         return prefetchRoundCount;
-    }
-
-    public boolean isShortOfCpu() {
-        return prefetchRoundCount <= SHORTAGE_ROUND_COUNT;
     }
 
     private void recordTask(long startMillis, long endMillis) {

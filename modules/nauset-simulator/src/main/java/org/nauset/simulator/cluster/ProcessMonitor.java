@@ -1,5 +1,6 @@
 package org.nauset.simulator.cluster;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -129,6 +130,12 @@ final class ProcessMonitor {
                     public void broadcast(PeerMessage message) {
                         checkSentMessage(message);
                         super.broadcast(message);
+                    }
+
+                    @Override
+                    public void multicast(BitSet peerIndexes, PeerMessage message) {
+                        checkSentMessage(message);
+                        network.multicast(peerIndexes, message);
                     }
 
                     @Override

@@ -37,6 +37,9 @@ public final class LimitedCpuHost implements Host {
 
     private static final long BYTES_PER_MICROSECOND = 200;
 
+    /** As in a validator, further messages of the live lane wait for the next step. */
+    private static final int MAX_LIVE_MESSAGES_PER_STEP = 256;
+
     private record Job(LongSupplier costMicros, Runnable completion) {}
 
     /** Runs the jobs of one sequence in order. Sequences take turns. */
@@ -99,12 +102,15 @@ public final class LimitedCpuHost implements Host {
             new Pool("signing", 1));
     private final Deque<Job> consensusJobs = new ArrayDeque<>();
     private final Map<Integer, Deque<Job>> readsByPeer = new HashMap<>();
+    private final Map<Integer, Deque<Job>> bulkReadsByPeer = new HashMap<>();
     private final Map<Integer, Deque<Job>> writesByPeer = new HashMap<>();
     private final BitSet mutedPeers = new BitSet();
     private final int ownIndex;
     private final int[] peerIndexes;
     private Map<Integer, List<Job>> unflushedFrames = new TreeMap<>();
     private final Map<Integer, List<Job>> unwrittenFrames = new HashMap<>();
+    private final Deque<Runnable> liveDeliveries = new ArrayDeque<>();
+    private int deliveredCount;
     private long inputMicros;
     private int busyThreadCount;
 
@@ -125,6 +131,10 @@ public final class LimitedCpuHost implements Host {
             Map<Integer, List<Job>> frames = unflushedFrames;
             unflushedFrames = new TreeMap<>();
             consensusPool.addJob(consensusJobs, this::takeInputMicros, () -> frames.forEach(this::writeFrames));
+            deliveredCount = 0;
+            if (!liveDeliveries.isEmpty()) {
+                scheduler.scheduleAction(0, this::deliverMessages);
+            }
         });
     }
 
@@ -162,9 +172,15 @@ public final class LimitedCpuHost implements Host {
             default -> 0;
         };
         peerPool.addJob(
-                readsByPeer.computeIfAbsent(peerIndex, _ -> new ArrayDeque<>()),
+                (message.getType().isBulk() ? bulkReadsByPeer : readsByPeer)
+                        .computeIfAbsent(peerIndex, _ -> new ArrayDeque<>()),
                 () -> mutedPeers.get(peerIndex) ? 0 : costMicros,
-                delivery);
+                message.getType().isBulk()
+                        ? delivery
+                        : () -> {
+                            liveDeliveries.add(delivery);
+                            deliverMessages();
+                        });
     }
 
     @Override
@@ -194,6 +210,12 @@ public final class LimitedCpuHost implements Host {
                 super.mutePeer(peerIndex, proof);
             }
         };
+    }
+
+    private void deliverMessages() {
+        for (; deliveredCount < MAX_LIVE_MESSAGES_PER_STEP && !liveDeliveries.isEmpty(); deliveredCount++) {
+            liveDeliveries.remove().run();
+        }
     }
 
     private long takeInputMicros() {

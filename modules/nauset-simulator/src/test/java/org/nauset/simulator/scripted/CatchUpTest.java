@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.LagNotice;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.UnitMessage;
@@ -197,12 +199,17 @@ class CatchUpTest {
             script.delayModel = (_, _) -> delayMicros.get();
         });
         cluster.recordBlockRequests(0, requests);
+        // With statuses, it would suspend the rounds before it is far behind.
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0
+                && (delivery.message() instanceof PeerStatus || delivery.message() instanceof LagNotice));
         cluster.runByteLoad(6000, 100, PEERS);
-        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.CATCHING_UP);
-        long verifiedCount = cluster.getStatus(0).verifiedSignatureCount();
 
         // The rounds become slower than validator 0.
         delayMicros.set(200_000);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runByteLoad(1000, 100, PEERS);
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.CATCHING_UP);
+        long verifiedCount = cluster.getStatus(0).verifiedSignatureCount();
         cluster.waitUntil("a lag of 10 blocks", () -> {
             cluster.runByteLoad(30, 100, PEERS);
             return cluster.getStatus(0).clusterHeight() - cluster.getStatus(0).certifiedHeight() <= 10;

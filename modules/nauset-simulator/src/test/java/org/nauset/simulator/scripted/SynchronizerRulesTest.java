@@ -17,6 +17,7 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.LagNotice;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SnapshotReply;
@@ -417,7 +418,7 @@ class SynchronizerRulesTest {
         cluster.dropDeliveries(delivery -> delivery.recipient() == 0
                 && (delivery.message() instanceof PeerStatus status
                         ? status.recipientRound() != ByteReader.MAX_COUNTER
-                        : lossFilter.test(delivery.message())));
+                        : delivery.message() instanceof LagNotice || lossFilter.test(delivery.message())));
         cluster.observeDeliveries(delivery -> {
             if (delivery.sender() == 0) {
                 sent.add(delivery);

@@ -58,6 +58,10 @@ final class StageTimer extends ForwardingPeerNetwork {
     @Override
     public void broadcast(PeerMessage message) {
         network.broadcast(message);
+        recordMessage(message);
+    }
+
+    private void recordMessage(PeerMessage message) {
         if (message instanceof CheckpointShare share) {
             shareMillisByHeight.put(share.height(), clock.getMonotonicMillis());
         } else if (message instanceof UnitMessage unitMessage) {
@@ -73,6 +77,7 @@ final class StageTimer extends ForwardingPeerNetwork {
     @Override
     public void multicast(BitSet peerIndexes, PeerMessage message) {
         network.multicast(peerIndexes, message);
+        recordMessage(message);
     }
 
     private void recordBroadcast(UnitHeader header) {

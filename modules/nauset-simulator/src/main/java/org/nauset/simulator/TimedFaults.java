@@ -50,7 +50,7 @@ final class TimedFaults {
     @Option(names = "--shares-recipients", description = "Sets shares_recipients for each --lie.")
     private boolean sharesRecipients;
 
-    @Option(names = "--unit-bytes", description = "The unit_bytes of FLOOD_FULL_UNITS. Default: the unit limit.")
+    @Option(names = "--unit-bytes", description = "The unit_bytes of each --lie. Default: the unit limit.")
     private int unitBytes;
 
     @Option(

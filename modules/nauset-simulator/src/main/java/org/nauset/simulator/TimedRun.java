@@ -241,8 +241,14 @@ final class TimedRun {
                         "forwarded_bytes",
                         "proxied_bytes",
                         "pipelined_units",
+                        "staged_units",
+                        "relayed_payloads",
+                        "unit_votes",
                         "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
+        // An average honest validator's, over the whole run.
+        summary.put("logged_liar_kb", context.coverage().getCount("logged_liar_bytes") / submitters.size() / 1000);
+        context.coverage().getSortedCounts().subMap("liar_", "liar~").forEach(summary::put);
         summary.put("measured_coin_decisions", measuredCoinCount);
         if (firstEpochEndMicros < context.getNowMicros()) {
             summary.put("boundary_ms", firstEpochEndMicros / EventScheduler.MICROS_PER_MILLI);

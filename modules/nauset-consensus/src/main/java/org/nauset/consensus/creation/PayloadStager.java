@@ -237,7 +237,8 @@ public final class PayloadStager extends PayloadSender {
         staged.key = payloads.addOwnPayload(
                 staged.round, VerifiedPayload.parse(payload, context.cluster().getCommittee()), staged.cost);
         staged.message = new StagedPayload(context.getOwnIndex(), staged.round, payload);
-        if (uplink.estimateTransmissionMillis(payload.getLength()) < PayloadPipeline.MIN_START_MILLIS) {
+        if (uplink.estimateTransmissionMillis(payload.getLength()) < PayloadPipeline.MIN_START_MILLIS
+                || context.ports().parentOverride().ignoresAcknowledgements()) {
             context.outbox().broadcast(staged.message);
             staged.markSent(context.getNowMillis());
             sendProbeIfDue(payload.getLength());

@@ -11,6 +11,7 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.VerifiedPayload;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.consensus.port.CoreTracer;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitHeader;
@@ -25,6 +26,7 @@ final class PayloadSlots {
     private final UnitGraph graph;
     private final OrderingHistory history;
     private final StagingLimits limits;
+    private final CoreTracer tracer;
     private final SlotTable<PayloadSlot> slots;
 
     /** The slots that have had a payload or a unit, until they close. */
@@ -33,7 +35,9 @@ final class PayloadSlots {
     /** By creator, in full payloads. */
     private final double[] windowSizes;
 
-    PayloadSlots(Committee committee, UnitGraph graph, OrderingHistory history, StagingLimits limits) {
+    PayloadSlots(
+            Committee committee, UnitGraph graph, OrderingHistory history, StagingLimits limits, CoreTracer tracer) {
+        this.tracer = tracer;
         this.committee = committee;
         this.graph = graph;
         this.history = history;
@@ -86,6 +90,7 @@ final class PayloadSlots {
         slot.payload = payload;
         slot.windowFraction = limits.computeFraction(cost);
         windowSizes[slot.creator] += slot.windowFraction;
+        tracer.recordStagedSize(slot.creator, windowSizes[slot.creator]);
         openSlots.add(slot);
     }
 

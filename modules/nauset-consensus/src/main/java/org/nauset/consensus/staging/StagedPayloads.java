@@ -102,7 +102,8 @@ public final class StagedPayloads {
         this.callbacks = callbacks;
         Committee committee = context.cluster().getCommittee();
         limits = new StagingLimits(committee);
-        slots = new PayloadSlots(committee, graph, history, limits);
+        slots = new PayloadSlots(
+                committee, graph, history, limits, context.ports().tracer());
         fetcher = new PayloadFetcher(context);
         server = new PayloadServer(context, graph, slots);
         decoder = new StagedUnitDecoder(committee, server);

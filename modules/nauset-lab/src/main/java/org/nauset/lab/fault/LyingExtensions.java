@@ -39,6 +39,7 @@ final class LyingExtensions extends FaultExtensions {
                         .map(fault -> endEntriesWithLoad(fault, scenario.load().durationSeconds()))
                         .toList(),
                 clock::getFaultTimeSeconds,
+                _ -> {},
                 computeSeed(scenario, validatorIndex));
         adversary = adversaryFactory.apply(new ClusterContext(cluster.genesis(), new NativeSignatureSchemes()));
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
@@ -34,6 +35,7 @@ public final class Adversary {
     private final DoubleSupplier faultTimeSeconds;
     private final MemberAccess member;
     private final ClientTreatment clientTreatment = new ClientTreatment(this::isActive);
+    private final Consumer<String> lieCounter;
     private final Random random;
     private final Queue<Envelope> withheldEnvelopes = EvictingQueue.create(StaleEnvelopesBehavior.MAX_WITHHELD_COUNT);
     private List<ScheduledBehavior> behaviors = List.of();
@@ -44,6 +46,7 @@ public final class Adversary {
      * @param colluderKeys the validator key of every liar
      * @param faults any faults; only the lying ones that name ownIndex apply
      * @param faultTimeSeconds the current time on the faults' scale; thread-safe
+     * @param lieCounter gets the name of a coverage counter whenever a lie has had an effect
      */
     public Adversary(
             ClusterContext cluster,
@@ -52,7 +55,9 @@ public final class Adversary {
             MemberAccess member,
             List<Fault> faults,
             DoubleSupplier faultTimeSeconds,
+            Consumer<String> lieCounter,
             long seed) {
+        this.lieCounter = lieCounter;
         this.cluster = cluster;
         Committee committee = cluster.getCommittee();
         this.ownIndex = committee.findCommitteeIndex(ownIndex);
@@ -82,7 +87,7 @@ public final class Adversary {
     }
 
     public CorePorts decoratePorts(CorePorts ports) {
-        AdversaryContext context = new AdversaryContext(cluster, ownIndex, colluderKeys, ports, random);
+        AdversaryContext context = new AdversaryContext(cluster, ownIndex, colluderKeys, ports, lieCounter, random);
         behaviors = faults.stream()
                 .map(fault -> new ScheduledBehavior(fault, createBehavior(fault, context)))
                 .toList();
@@ -211,6 +216,18 @@ public final class Adversary {
             case FLOOD_INSTRUCTIONS -> SignatureFloodBehavior.createInstructionFlood(context, member);
             case FLOOD_ENROLMENTS -> SignatureFloodBehavior.createEnrolmentFlood(context, member);
             case FLOOD_FULL_UNITS -> SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes());
+            case WITHHOLD_PAYLOADS -> new WithholdPayloadsBehavior(context);
+            case SPLIT_CONFIRMATIONS -> new SplitConfirmationsBehavior(context);
+            case CONFIRM_TO_CREATOR -> new ConfirmToCreatorBehavior(context);
+            case EQUIVOCATE_PAYLOADS -> new EquivocatePayloadsBehavior(context);
+            case FLOOD_PAYLOADS ->
+                new PayloadFloodBehavior(
+                        context, SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes()));
+            case REUSE_PAYLOADS ->
+                new ReusePayloadsBehavior(
+                        context, SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes()));
+            case FALSE_PAYLOAD_HINTS -> new FalsePayloadHintsBehavior(context);
+            case SKIP_STAGING -> new SkipStagingBehavior(context);
             case SILENCE -> new SilenceBehavior(context);
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);

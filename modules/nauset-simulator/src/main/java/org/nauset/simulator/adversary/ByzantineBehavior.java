@@ -9,7 +9,7 @@ import org.nauset.protocol.unit.SignedHeader;
 
 /** One lying action. Its methods run on the consensus thread, and only while its fault is active. */
 interface ByzantineBehavior {
-    /** Passes what peer should get in place of message to sender, now or later. */
+    /** Passes what peer should get in place of message to sender, now or later. A new own unit always has its payload. */
     default void sendMessage(int peer, PeerMessage message, MessageSender sender) {
         sender.sendMessage(peer, message);
     }
@@ -24,6 +24,11 @@ interface ByzantineBehavior {
     /** Returns the content of the next unit, within the unit limits. */
     default List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
         return envelopes;
+    }
+
+    /** Whether the content that {@link #rewriteEnvelopes} has just returned, which is not small, is sent ahead of its unit. */
+    default boolean stagesPayloads() {
+        return true;
     }
 
     /** Returns the timestamp of the next unit. */

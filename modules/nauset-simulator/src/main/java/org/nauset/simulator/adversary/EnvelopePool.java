@@ -3,7 +3,6 @@ package org.nauset.simulator.adversary;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.Stream;
-import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -19,12 +18,9 @@ final class EnvelopePool {
     }
 
     void observeMessage(VerifiedMessage message) {
-        if (message.getMessage() instanceof UnitMessage
-                && !context.isColluder(message.getUnit().getReference().creator())) {
-            message.getUnit().envelopes().forEach(envelopes::addFirst);
-            while (envelopes.size() > MAX_ENVELOPE_COUNT) {
-                envelopes.removeLast();
-            }
+        context.listHonestEnvelopes(message).forEach(envelopes::addFirst);
+        while (envelopes.size() > MAX_ENVELOPE_COUNT) {
+            envelopes.removeLast();
         }
     }
 

@@ -1,9 +1,11 @@
 package org.nauset.simulator.adversary;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -12,10 +14,13 @@ import org.nauset.consensus.message.Attestation;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.CheckpointShare;
 import org.nauset.consensus.message.FetchRequest;
+import org.nauset.consensus.message.PayloadKey;
+import org.nauset.consensus.message.PayloadRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.SnapshotRequest;
+import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
@@ -31,8 +36,11 @@ final class FloodBehavior implements ByzantineBehavior {
     /** Added to gc_depth, it is just inside the window in which peers keep a unit pending. */
     private static final long NEAR_FUTURE_ROUNDS = 230;
 
+    private static final int REQUESTED_PAYLOAD_COUNT = 16;
+
     private final AdversaryContext context;
     private final EnvelopePool pool;
+    private final Queue<PayloadKey> stagedKeys = EvictingQueue.create(REQUESTED_PAYLOAD_COUNT);
     private @Nullable UnitReference ownUnit;
     private long floodedRound;
     private long burstMillis = Long.MIN_VALUE;
@@ -45,6 +53,12 @@ final class FloodBehavior implements ByzantineBehavior {
     @Override
     public void observeMessage(int peer, VerifiedMessage message) {
         pool.observeMessage(message);
+        if (message.getMessage() instanceof StagedPayload staged) {
+            stagedKeys.add(new PayloadKey(
+                    staged.creator(),
+                    staged.round(),
+                    message.getPayload().digest().word0()));
+        }
     }
 
     /** The core would take a peer's report of an invented unit for a sign of a stale disk, and stop signing. */
@@ -110,6 +124,10 @@ final class FloodBehavior implements ByzantineBehavior {
                         .mapToObj(creator -> new UnitReference(
                                 creator, anchor.round() + random.nextInt(20), context.createRandomDigest()))
                         .toList())));
+        for (PayloadKey key : stagedKeys) {
+            context.countLie("payload_requests");
+            burst.add(new PayloadRequest(key));
+        }
         // One unit per round: a second would only get this validator muted.
         if (anchor.round() > floodedRound) {
             floodedRound = anchor.round();

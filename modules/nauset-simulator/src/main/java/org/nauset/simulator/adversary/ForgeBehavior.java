@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.nauset.consensus.message.Attestation;
-import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.Bytes;
@@ -13,6 +12,7 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Includes replayed, altered, unsigned and malformed envelopes, and attests to every unit without checking it. */
@@ -31,10 +31,9 @@ final class ForgeBehavior implements ByzantineBehavior {
     @Override
     public void observeMessage(int peer, VerifiedMessage message) {
         pool.observeMessage(message);
-        if (message.getMessage() instanceof UnitMessage
-                && context.isColluder(peer)
-                && colluderUnits.size() < Attestation.MAX_UNIT_COUNT) {
-            colluderUnits.add(message.getUnit().getReference());
+        SignedHeader header = PeerMessages.findUnitHeader(message.getMessage());
+        if (header != null && context.isColluder(peer) && colluderUnits.size() < Attestation.MAX_UNIT_COUNT) {
+            colluderUnits.add(header.getReference());
         }
     }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
-import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
@@ -42,12 +41,9 @@ final class ForgedSessionsBehavior implements ByzantineBehavior {
 
     @Override
     public void observeMessage(int peer, VerifiedMessage message) {
-        if (message.getMessage() instanceof UnitMessage
-                && !context.isColluder(message.getUnit().getReference().creator())) {
-            message.getUnit().envelopes().stream()
-                    .filter(envelope -> envelope.getKind() == EntryKind.OPEN_SESSION)
-                    .forEach(observedRequests::add);
-        }
+        context.listHonestEnvelopes(message).stream()
+                .filter(envelope -> envelope.getKind() == EntryKind.OPEN_SESSION)
+                .forEach(observedRequests::add);
     }
 
     @Override

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.SignedHeader;
+import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -13,10 +15,13 @@ import org.nauset.protocol.unit.UnitReference;
  * payload, so a flood makes them full.
  */
 final class ForkPerPeerBehavior implements ByzantineBehavior {
+    private static final int MAX_STAGING_UNIT_COUNT = 12;
+
     private final AdversaryContext context;
     private final Map<Integer, UnitMessage> variantsByPeer = new HashMap<>();
     private List<UnitReference> parents = List.of();
     private int unitCount;
+    private long forkRound = Long.MAX_VALUE;
 
     ForkPerPeerBehavior(AdversaryContext context) {
         this.context = context;
@@ -24,8 +29,8 @@ final class ForkPerPeerBehavior implements ByzantineBehavior {
 
     @Override
     public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
-        // The first unit of a flood is not full.
-        if (variantsByPeer.isEmpty() && !selected.isEmpty() && unitCount++ > 0) {
+        if (forkRound == Long.MAX_VALUE && !selected.isEmpty()) {
+            unitCount++;
             parents = admitted.stream().map(SignedHeader::getReference).toList();
         }
         return selected;
@@ -33,24 +38,31 @@ final class ForkPerPeerBehavior implements ByzantineBehavior {
 
     @Override
     public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
-        if (!(message instanceof UnitMessage unitMessage) || parents.isEmpty() || context.isColluder(peer)) {
-            sender.sendMessage(peer, message);
-            return;
+        Unit ownUnit = context.findOwnUnit(message);
+        if (ownUnit != null && forkRound == Long.MAX_VALUE && shouldFork(ownUnit)) {
+            forkRound = ownUnit.getHeader().round();
         }
-        UnitReference unit = unitMessage.unit().getReference();
-        long forkRound = parents.getFirst().round() + 1;
-        if (unit.round() < forkRound || !context.isColluder(unit.creator())) {
+        SignedHeader header = PeerMessages.findUnitHeader(message);
+        if (header == null
+                || context.isColluder(peer)
+                || header.getHeader().round() < forkRound
+                || !context.isColluder(header.getHeader().creator())) {
             sender.sendMessage(peer, message);
-        } else if (unit.round() == forkRound && unit.creator() == context.ownIndex()) {
+        } else if (ownUnit != null && ownUnit.getHeader().round() == forkRound) {
             sender.sendMessage(
                     peer,
                     variantsByPeer.computeIfAbsent(
-                            peer,
-                            _ -> context.signUnit(
-                                    context.ownIndex(),
-                                    forkRound,
-                                    parents,
-                                    unitMessage.unit().payload())));
+                            peer, _ -> context.signUnit(context.ownIndex(), forkRound, parents, ownUnit.payload())));
         }
+    }
+
+    /** The first unit of a flood is not full, nor are those that are created while its first payload is staged. */
+    private boolean shouldFork(Unit unit) {
+        Committee committee = context.cluster().getCommittee();
+        return unitCount > 1
+                && unit.getHeader().round() == parents.getFirst().round() + 1
+                && (!committee.getRules().hasStagedPayloads()
+                        || unitCount > MAX_STAGING_UNIT_COUNT
+                        || unit.payload().getLength() > committee.parameters().maxUnitBytes() / 16);
     }
 }

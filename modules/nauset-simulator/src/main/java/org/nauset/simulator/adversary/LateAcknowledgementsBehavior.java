@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.simulator.scenario.Fault;
 
-/** Holds acknowledgements back. All liars release theirs together every delay_ms, so that many units become linkable at once. */
+/** Holds acknowledgements and votes back. All liars release theirs together every delay_ms, so that many units become linkable at once. */
 final class LateAcknowledgementsBehavior implements ByzantineBehavior {
     private static final long POLL_INTERVAL_MILLIS = 10;
 
@@ -25,7 +26,8 @@ final class LateAcknowledgementsBehavior implements ByzantineBehavior {
 
     @Override
     public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
-        if (message instanceof Acknowledgement && !context.isColluder(peer)) {
+        if ((message instanceof Acknowledgement || message instanceof PayloadVotes) && !context.isColluder(peer)) {
+            context.countLie("late_acknowledgements");
             heldSends.add(() -> sender.sendMessage(peer, message));
         } else {
             sender.sendMessage(peer, message);

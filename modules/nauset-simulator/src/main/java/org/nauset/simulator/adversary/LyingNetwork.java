@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.protocol.encoding.Bytes;
 
@@ -13,17 +14,23 @@ import org.nauset.protocol.encoding.Bytes;
 final class LyingNetwork extends ForwardingPeerNetwork {
     private final AdversaryContext context;
     private final Supplier<List<ByzantineBehavior>> activeBehaviors;
+    private final OwnStagedUnits stagedUnits;
 
     LyingNetwork(AdversaryContext context, Supplier<List<ByzantineBehavior>> activeBehaviors) {
         super(context.ports().network());
         this.context = context;
+        stagedUnits = new OwnStagedUnits(context.ownIndex());
         this.activeBehaviors = activeBehaviors;
     }
 
     @Override
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
-        createSender((peer, sent) -> network.sendEncoded(peer, sent, sent.equals(message) ? encoded : sent.encode()))
-                .sendMessage(peerIndex, message);
+        PeerMessage expanded = stagedUnits.expandMessage(message);
+        createSender(
+                        message,
+                        expanded,
+                        (peer, sent) -> network.sendEncoded(peer, sent, sent.equals(message) ? encoded : sent.encode()))
+                .sendMessage(peerIndex, expanded);
     }
 
     /** Keeps the shared encoding of a broadcast where the behaviors leave the message as it is. */
@@ -31,7 +38,11 @@ final class LyingNetwork extends ForwardingPeerNetwork {
     public void broadcast(PeerMessage message) {
         BitSet unchangedPeers = new BitSet();
         boolean[] isCollecting = {true};
-        MessageSender sender = createSender((peer, sent) -> {
+        PeerMessage expanded = stagedUnits.expandMessage(message);
+        if (message instanceof StagedUnit && !activeBehaviors.get().isEmpty()) {
+            context.countLie("staged_units");
+        }
+        MessageSender sender = createSender(message, expanded, (peer, sent) -> {
             if (isCollecting[0] && sent.equals(message)) {
                 unchangedPeers.set(peer);
             } else {
@@ -41,7 +52,7 @@ final class LyingNetwork extends ForwardingPeerNetwork {
         int validatorCount = context.cluster().getValidatorCount();
         IntStream.range(0, validatorCount)
                 .filter(peer -> peer != context.ownIndex())
-                .forEach(peer -> sender.sendMessage(peer, message));
+                .forEach(peer -> sender.sendMessage(peer, expanded));
         isCollecting[0] = false;
         if (unchangedPeers.cardinality() == validatorCount - 1) {
             network.broadcast(message);
@@ -53,10 +64,11 @@ final class LyingNetwork extends ForwardingPeerNetwork {
     @Override
     public void mutePeer(int peerIndex, ForkProofMessage proof) {}
 
-    private MessageSender createSender(MessageSender last) {
+    /** If the behaviors pass expanded on, last gets original. */
+    private MessageSender createSender(PeerMessage original, PeerMessage expanded, MessageSender last) {
         MessageSender sender = (peer, message) -> {
             if (!(message instanceof ForkProofMessage)) {
-                last.sendMessage(peer, message);
+                last.sendMessage(peer, message.equals(expanded) ? original : message);
             }
         };
         for (ByzantineBehavior behavior : activeBehaviors.get()) {

@@ -21,4 +21,9 @@ record LyingParentOverride(ParentOverride honestOverride, Supplier<List<Byzantin
     public boolean ignoresAcknowledgements() {
         return !activeBehaviors.get().isEmpty();
     }
+
+    @Override
+    public boolean stagesPayloads() {
+        return activeBehaviors.get().stream().allMatch(ByzantineBehavior::stagesPayloads);
+    }
 }

@@ -1,6 +1,7 @@
 package org.nauset.simulator.adversary;
 
 import org.nauset.consensus.message.Acknowledgement;
+import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
 
 /**
@@ -18,7 +19,16 @@ final class SelectiveAcknowledgementsBehavior implements ByzantineBehavior {
 
     @Override
     public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
-        if (!(message instanceof Acknowledgement acknowledgement) || context.isColluder(peer)) {
+        if (message instanceof PayloadVotes votes && !context.isColluder(peer)) {
+            context.countLie("selective_votes");
+            PeerMessages.sendVotes(
+                    peer,
+                    votes,
+                    sender,
+                    vote -> peer == recipient && context.isColluder(vote.key().creator())
+                            ? PayloadVotes.HELD | PayloadVotes.CONFIRMED
+                            : 0);
+        } else if (!(message instanceof Acknowledgement acknowledgement) || context.isColluder(peer)) {
             sender.sendMessage(peer, message);
         } else if (peer == recipient) {
             sender.sendMessage(

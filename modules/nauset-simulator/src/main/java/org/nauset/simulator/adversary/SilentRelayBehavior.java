@@ -1,14 +1,16 @@
 package org.nauset.simulator.adversary;
 
 import org.nauset.consensus.message.PeerMessage;
-import org.nauset.consensus.message.UnitMessage;
 
-/** Gives honest peers no unit of another creator, whether they subscribe to it or request it. */
+/** Gives honest peers no unit or staged payload of another creator, whether they subscribe to it or request it. */
 record SilentRelayBehavior(AdversaryContext context) implements ByzantineBehavior {
     @Override
     public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
-        if (!(message instanceof UnitMessage) || context.findOwnUnit(message) != null || context.isColluder(peer)) {
+        int creator = PeerMessages.findCreator(message);
+        if (creator < 0 || creator == context.ownIndex() || context.isColluder(peer)) {
             sender.sendMessage(peer, message);
+        } else {
+            context.countLie("dropped_relays");
         }
     }
 }

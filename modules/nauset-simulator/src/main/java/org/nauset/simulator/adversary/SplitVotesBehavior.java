@@ -65,7 +65,7 @@ final class SplitVotesBehavior implements ByzantineBehavior {
     private final List<Integer> colluders;
     private final Role role;
     private final OrderingHistory history;
-    private final NavigableMap<UnitReference, Unit> lateUnits = new TreeMap<>();
+    private final NavigableMap<UnitReference, PeerMessage> lateUnits = new TreeMap<>();
     private final List<HeldUnit> heldUnits = new ArrayList<>();
     private boolean hasColluderInFirstTier = true;
     private boolean isLate;
@@ -102,12 +102,12 @@ final class SplitVotesBehavior implements ByzantineBehavior {
 
     @Override
     public void observeMessage(int peer, VerifiedMessage message) {
-        if (message.getMessage() instanceof UnitMessage unitMessage
-                && peer == unitMessage.unit().getHeader().creator()
-                && unitMessage.unit().getHeader().round() <= sentRound + RETAINED_ROUNDS) {
-            recordIfLate(unitMessage.unit());
-            peerRounds[peer] =
-                    Math.max(peerRounds[peer], unitMessage.unit().getHeader().round());
+        SignedHeader header = PeerMessages.findUnitHeader(message.getMessage());
+        if (header != null
+                && peer == header.getHeader().creator()
+                && header.getHeader().round() <= sentRound + RETAINED_ROUNDS) {
+            recordIfLate(header, message.getMessage());
+            peerRounds[peer] = Math.max(peerRounds[peer], header.getHeader().round());
             releaseUnits();
         }
     }
@@ -150,7 +150,7 @@ final class SplitVotesBehavior implements ByzantineBehavior {
             sentRound = unit.getHeader().round();
             releaseUnits();
             lateUnits.keySet().removeIf(reference -> reference.round() < sentRound - RETAINED_ROUNDS);
-            recordIfLate(unit);
+            recordIfLate(unit.signedHeader(), message);
         }
         if (unit != null && unit.getHeader().round() == sentRound && !context.isColluder(peer)) {
             if (isLateUnit(unit.getHeader())) {
@@ -208,19 +208,21 @@ final class SplitVotesBehavior implements ByzantineBehavior {
         lateUnits.forEach((reference, unit) -> {
             if (reference.round() == child.round() - 1
                     && child.strongParentCreators().get(reference.creator())) {
-                heldUnits.add(new HeldUnit(peer, child.round(), new UnitMessage(List.of(), unit), sender));
+                heldUnits.add(new HeldUnit(peer, child.round(), unit, sender));
             }
         });
     }
 
     /** Keeps one unit per slot, because colluders may also fork. */
-    private void recordIfLate(Unit unit) {
+    private void recordIfLate(SignedHeader unit, PeerMessage message) {
         UnitReference reference = unit.getReference();
         if (isLateUnit(unit.getHeader())
                 && lateUnits.keySet().stream()
                         .noneMatch(known ->
                                 known.round() == reference.round() && known.creator() == reference.creator())) {
-            lateUnits.put(reference, unit);
+            lateUnits.put(
+                    reference,
+                    message instanceof UnitMessage whole ? new UnitMessage(List.of(), whole.unit()) : message);
         }
     }
 

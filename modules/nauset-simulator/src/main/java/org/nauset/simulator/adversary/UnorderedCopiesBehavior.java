@@ -41,6 +41,12 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
                 : copies;
     }
 
+    /** Staging would move the contents to other units of the run. */
+    @Override
+    public boolean stagesPayloads() {
+        return false;
+    }
+
     @Override
     public void sendMessage(int peer, PeerMessage message, MessageSender sender) {
         Unit unit = context.findOwnUnit(message);

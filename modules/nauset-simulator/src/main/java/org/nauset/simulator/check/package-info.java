@@ -40,6 +40,11 @@
  *       the signing of each envelope.
  *   <li>no_false_pruned: A validator with an object store gives up no height. It is checked every 100 ms.
  *   <li>bounded_memory: Retained units and pending bytes stay within their limits.
+ *   <li>available_payload: Before an honest validator confirms a staged payload, enough honest ones for a quorum with
+ *       the liars have voted as its holders.
+ *   <li>confirmed_parents: No honest validator links a liar's large unit that no honest validator has confirmed.
+ *   <li>bounded_staging, bounded_log: One creator's staged payloads in memory, and the liars' unconfirmed units in the
+ *       log, stay within what the windows permit.
  *   <li><b>When the faults end.</b> kept_blocks: A validator with an archive or without retention still has every block
  *       that it stored durably, unless an injected fault destroyed a copy.
  *   <li><b>Within 180 s per change.</b> progress_change: Every planned epoch starts. Members cancel a change that a

@@ -27,6 +27,7 @@ import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
+import org.nauset.simulator.adversary.PeerMessages;
 import org.nauset.simulator.engine.SimulationContext;
 
 /**
@@ -78,6 +79,12 @@ final class FetchLiarNetwork extends ForwardingPeerNetwork {
 
     void observeMessage(int peerIndex, PeerMessage message) {
         long dueMicros = context.getNowMicros() + SLOW_REPLY_MICROS;
+        SignedHeader unit = PeerMessages.findUnitHeader(message);
+        if (unit != null) {
+            creatorsByRound
+                    .computeIfAbsent(unit.getHeader().round(), _ -> new BitSet())
+                    .set(unit.getHeader().creator());
+        }
         switch (message) {
             case PeerStatus status -> peerHeights[peerIndex] = status.certifiedHeight();
             case BlockRequest request ->
@@ -85,12 +92,6 @@ final class FetchLiarNetwork extends ForwardingPeerNetwork {
             case SnapshotRequest request ->
                 slowReplies.put(
                         peerIndex, new SlowReply(dueMicros, new SnapshotReply(request.requestId(), null, Bytes.EMPTY)));
-            case UnitMessage unit -> {
-                UnitHeader header = unit.unit().getHeader();
-                creatorsByRound
-                        .computeIfAbsent(header.round(), _ -> new BitSet())
-                        .set(header.creator());
-            }
             default -> {}
         }
     }
@@ -119,7 +120,7 @@ final class FetchLiarNetwork extends ForwardingPeerNetwork {
         boolean isWithheld = message instanceof BlockReply
                 || message instanceof SnapshotReply
                 || (message instanceof CheckpointShare && nowMicros >= lies.shareEndMicros())
-                || (message instanceof UnitMessage && nowMicros >= lies.unitEndMicros());
+                || (PeerMessages.findCreator(message) >= 0 && nowMicros >= lies.unitEndMicros());
         if (message instanceof PeerStatus status) {
             int offset = nowMicros < lies.shareEndMicros() ? HIGH_CLAIM_BLOCKS : -LOW_CLAIM_BLOCKS;
             network.send(
@@ -137,8 +138,9 @@ final class FetchLiarNetwork extends ForwardingPeerNetwork {
 
     @Override
     public void broadcast(PeerMessage message) {
-        if (message instanceof UnitMessage unit && context.getNowMicros() < lies.shareEndMicros()) {
-            signSkippedRounds(unit.unit().getHeader().round());
+        SignedHeader unit = PeerMessages.findUnitHeader(message);
+        if (unit != null && context.getNowMicros() < lies.shareEndMicros()) {
+            signSkippedRounds(unit.getHeader().round());
         }
         Bytes encoded = message.encode();
         IntStream.range(0, peerHeights.length)

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.nauset.consensus.crypto.ClusterContext;
+import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.StagedPayload;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
@@ -21,6 +24,7 @@ import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.simulator.adversary.OwnStagedUnits;
 import org.nauset.simulator.engine.SeededRandom;
 import org.nauset.simulator.engine.SimulationContext;
 
@@ -38,6 +42,7 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
     private final SigningKey key;
     private final int ownIndex;
     private final double mutationProbability;
+    private final OwnStagedUnits stagedUnits;
     private final List<PeerMessage> recordedMessages = new ArrayList<>();
     /** Every peer gets the same replacement, so that a mutation alone proves no fork. */
     private final Map<UnitReference, PeerMessage> unitReplacements = new HashMap<>();
@@ -54,6 +59,7 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
         this.cluster = cluster;
         this.key = key;
         this.ownIndex = ownIndex;
+        stagedUnits = new OwnStagedUnits(ownIndex);
         this.mutationProbability = mutationProbability;
     }
 
@@ -69,7 +75,7 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
     public void sendEncoded(int peerIndex, PeerMessage message, Bytes encoded) {
         SeededRandom random = context.random();
         recordMessage(message);
-        if (message instanceof UnitMessage(List<Digest> unusedDigests, Unit unit)
+        if (stagedUnits.expandMessage(message) instanceof UnitMessage(List<Digest> unusedDigests, Unit unit)
                 && unit.getHeader().creator() == ownIndex) {
             network.send(
                     peerIndex,
@@ -133,8 +139,9 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
         if (frame.length > MAX_MUTATED_FRAME_BYTES) {
             return message;
         }
-        // Counters and lengths cluster at the start of a frame.
-        int offset = (int) random.drawLogUniform(1, frame.length);
+        // Counters and lengths cluster at the start of a frame. Only the end of a StagedUnit is unsigned.
+        int distance = (int) random.drawLogUniform(1, frame.length);
+        int offset = message instanceof StagedUnit ? frame.length - distance : distance;
         switch (random.nextInt(3)) {
             case 0 -> frame[offset] = (byte) random.nextInt();
             case 1 -> frame[offset] = (byte) (frame[offset] + random.nextInt(-3, 4));
@@ -148,6 +155,9 @@ final class MutatingNetwork extends ForwardingPeerNetwork {
         try {
             PeerMessage mutated = PeerMessage.decode(Bytes.wrap(frame));
             context.coverage().incrementCount("mutated_messages");
+            if (message instanceof StagedPayload || message instanceof StagedUnit || message instanceof PayloadVotes) {
+                context.coverage().incrementCount("mutated_staging_messages");
+            }
             return mutated;
         } catch (MalformedException exception) {
             return message;

@@ -2,18 +2,21 @@ package org.nauset.simulator.cluster;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
-import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CorePorts;
+import org.nauset.consensus.port.CoreTracer;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.simulator.adversary.Adversary;
 import org.nauset.simulator.adversary.ClientTreatment;
+import org.nauset.simulator.adversary.PeerMessages;
 
 /** Attaches the checks of an honest process, or the lies of a dishonest one, to each of its cores. */
 final class ProcessDecorator implements CoreDecorator {
@@ -22,9 +25,10 @@ final class ProcessDecorator implements CoreDecorator {
     private final SimulatedCluster cluster;
     private final int memberIndex;
     private final UnaryOperator<PeerNetwork> networkObserver;
+    private final Supplier<CoreTracer> tracerFactory;
 
     /** A liar sends these again in the next epoch, in which their creators sign the same rounds. */
-    private final Deque<UnitMessage> newestUnits = new ArrayDeque<>();
+    private final Deque<PeerMessage> newestUnits = new ArrayDeque<>();
 
     private ClusterContext epochContext;
     private ParentOverride parentOverride;
@@ -36,7 +40,9 @@ final class ProcessDecorator implements CoreDecorator {
             SimulatedCluster cluster,
             int memberIndex,
             ParentOverride parentOverride,
-            UnaryOperator<PeerNetwork> networkObserver) {
+            UnaryOperator<PeerNetwork> networkObserver,
+            Supplier<CoreTracer> tracerFactory) {
+        this.tracerFactory = tracerFactory;
         this.cluster = cluster;
         this.memberIndex = memberIndex;
         this.parentOverride = parentOverride;
@@ -88,7 +94,8 @@ final class ProcessDecorator implements CoreDecorator {
                 ports.store(),
                 ports.envelopes(),
                 ports.blockListener(),
-                parentOverride);
+                parentOverride,
+                tracerFactory.get());
         return adversary == null ? observed : adversary.decoratePorts(observed);
     }
 
@@ -109,8 +116,8 @@ final class ProcessDecorator implements CoreDecorator {
         if (mutatingNetwork != null) {
             mutatingNetwork.recordMessage(message.getMessage());
         }
-        if (message.getMessage() instanceof UnitMessage unit) {
-            newestUnits.add(unit);
+        if (PeerMessages.findCreator(message.getMessage()) >= 0) {
+            newestUnits.add(message.getMessage());
             if (newestUnits.size() > REPLAYED_UNIT_COUNT) {
                 newestUnits.removeFirst();
             }

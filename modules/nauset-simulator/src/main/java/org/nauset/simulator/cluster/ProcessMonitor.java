@@ -22,6 +22,7 @@ import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.consensus.port.CoreTracer;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.consensus.port.PeerNetwork;
@@ -109,6 +110,11 @@ final class ProcessMonitor {
                                 .toList();
             default -> message.toString();
         };
+    }
+
+    /** For the core of the current epoch. */
+    CoreTracer createTracer() {
+        return new LiarPayloadMonitor(cluster, index, checkers, this::findStatus);
     }
 
     @Nullable
@@ -301,9 +307,12 @@ final class ProcessMonitor {
             }
             case StagedPayload _ -> context.coverage().incrementCount("relayed_payloads");
             case StagedUnit staged -> checkStagedUnit(staged);
-            case PayloadVotes votes
-            when votes.votes().stream().anyMatch(vote -> vote.hasFlag(PayloadVotes.UNIT)) ->
-                context.coverage().incrementCount("unit_votes");
+            case PayloadVotes(List<PayloadVotes.Vote> votes) -> {
+                checkers.votes().checkVotes(committeeIndex, votes);
+                if (votes.stream().anyMatch(vote -> vote.hasFlag(PayloadVotes.UNIT))) {
+                    context.coverage().incrementCount("unit_votes");
+                }
+            }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share ->
                 cluster.ledger.checkShare(index, checkers.committee().epoch(), share.height(), share.headerDigest());

@@ -20,6 +20,7 @@ import org.nauset.simulator.check.BlockTimeChecker;
 import org.nauset.simulator.check.EpochCheckers;
 import org.nauset.simulator.check.LedgerChecker;
 import org.nauset.simulator.check.SigningChecker;
+import org.nauset.simulator.check.VoteChecker;
 import org.nauset.simulator.crypto.ClusterKeys;
 import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.engine.SimulationContext;
@@ -127,7 +128,8 @@ public final class SimulatedCluster {
             return new EpochCheckers(
                     committee,
                     new SigningChecker(committee.getValidatorCount()),
-                    new BlockTimeChecker(context, keys.getGenesis(), epoch, ledger));
+                    new BlockTimeChecker(context, keys.getGenesis(), epoch, ledger),
+                    new VoteChecker(committee.getQuorumSize() - colluderKeys.size()));
         });
     }
 
@@ -213,6 +215,7 @@ public final class SimulatedCluster {
                                         ledger.registerClient(identity).recordSignedEnvelope(envelope)),
                         lies,
                         () -> (double) context.getNowMicros() / EventScheduler.MICROS_PER_SECOND,
+                        context.coverage()::incrementCount,
                         context.random().nextLong());
     }
 }

@@ -94,7 +94,8 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
                 cluster,
                 validator.getIndex(),
                 options.parentOverride(),
-                network -> monitor.observeNetwork(host.decorateNetwork(network)));
+                network -> monitor.observeNetwork(host.decorateNetwork(network)),
+                monitor::createTracer);
 
         queue = new SubmissionQueue(
                 cluster.getGenesis(), validator.getIndex(), this, this::scheduleStep, unusedLatencyMillis -> {});

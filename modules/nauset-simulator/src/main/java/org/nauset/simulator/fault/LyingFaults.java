@@ -21,6 +21,24 @@ final class LyingFaults {
             .filter(action -> action.isLying() && !action.floodsSignatures() && action != FaultAction.SILENCE)
             .toList();
 
+    /** In some runs the liars flood, and combine only these. */
+    private static final List<FaultAction> PAYLOAD_ACTIONS = List.of(
+            FaultAction.WITHHOLD,
+            FaultAction.SILENT_RELAY,
+            FaultAction.FORK,
+            FaultAction.FORK_PER_PEER,
+            FaultAction.FALSE_ACKNOWLEDGEMENTS,
+            FaultAction.SELECTIVE_ACKNOWLEDGEMENTS,
+            FaultAction.LATE_ACKNOWLEDGEMENTS,
+            FaultAction.WITHHOLD_PAYLOADS,
+            FaultAction.SPLIT_CONFIRMATIONS,
+            FaultAction.CONFIRM_TO_CREATOR,
+            FaultAction.EQUIVOCATE_PAYLOADS,
+            FaultAction.FLOOD_PAYLOADS,
+            FaultAction.REUSE_PAYLOADS,
+            FaultAction.FALSE_PAYLOAD_HINTS,
+            FaultAction.SKIP_STAGING);
+
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 
     private LyingFaults() {}
@@ -75,7 +93,7 @@ final class LyingFaults {
                 random.drawOneOf(faultBound, faultBound, random.nextInt(faultBound) + 1));
         double periodSeconds = (double) periodMicros / EventScheduler.MICROS_PER_SECOND;
         List<Fault> faults = new ArrayList<>();
-        for (FaultAction action : random.drawSample(ACTIONS, random.drawOneOf(1, 1, 2, 3, ACTIONS.size()))) {
+        for (FaultAction action : drawActions(random)) {
             double atSeconds = random.drawBoolean(0.3) ? 0 : random.nextDouble(periodSeconds);
             faults.add(Fault.createLie(
                     atSeconds,
@@ -90,5 +108,14 @@ final class LyingFaults {
         if (random.drawBoolean(0.4)) {
             cluster.setMutationProbability(random.drawLogUniform(10, 600) / 1000.0);
         }
+    }
+
+    private static List<FaultAction> drawActions(SeededRandom random) {
+        if (random.drawBoolean(0.7)) {
+            return random.drawSample(ACTIONS, random.drawOneOf(1, 1, 2, 3, ACTIONS.size()));
+        }
+        List<FaultAction> actions = new ArrayList<>(random.drawSample(PAYLOAD_ACTIONS, random.drawOneOf(1, 2, 3, 5)));
+        actions.add(FaultAction.FLOOD_FULL_UNITS);
+        return actions;
     }
 }

@@ -22,7 +22,7 @@ import org.nauset.protocol.genesis.Genesis;
  * @param removedValidators reconfigure: the members that leave
  * @param recipientCount withhold: see {@link #countRecipients}
  * @param sharesRecipients withhold: all liars choose the same recipients
- * @param unitBytes flood_full_units: the size of each payload, or 0 for max_unit_bytes
+ * @param unitBytes flood_full_units, flood_payloads and reuse_payloads: the size of each payload, or 0 for max_unit_bytes
  */
 public record Fault(
         double atSeconds,

@@ -48,6 +48,14 @@ public enum FaultAction {
     LATE_ACKNOWLEDGEMENTS(Category.LYING),
     ABUSE_FORWARDING(Category.LYING),
     SILENCE(Category.LYING),
+    WITHHOLD_PAYLOADS(Category.LYING),
+    SPLIT_CONFIRMATIONS(Category.LYING),
+    CONFIRM_TO_CREATOR(Category.LYING),
+    EQUIVOCATE_PAYLOADS(Category.LYING),
+    FLOOD_PAYLOADS(Category.LYING),
+    REUSE_PAYLOADS(Category.LYING),
+    FALSE_PAYLOAD_HINTS(Category.LYING),
+    SKIP_STAGING(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */
@@ -81,6 +89,8 @@ public enum FaultAction {
         return this == ALTERNATE_ENROLMENTS
                 || this == ABUSE_FORWARDING
                 || this == FLOOD_FULL_UNITS
+                || this == FLOOD_PAYLOADS
+                || this == REUSE_PAYLOADS
                 || floodsSignatures();
     }
 

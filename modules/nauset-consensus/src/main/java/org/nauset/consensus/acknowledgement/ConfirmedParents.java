@@ -36,8 +36,8 @@ public final class ConfirmedParents implements ParentPolicy {
     /** In a {@link SenderWindows window}, a full unit counts as so many. Honest validators send few that are not confirmed. */
     private static final int FULL_UNIT_WEIGHT = 4;
 
-    /** After a round has lacked only such units for this long, those whose confirmation another unit has used are linked. */
-    private static final long REUSE_TIMEOUT_MILLIS = 100;
+    /** Peers may have had units of so many further rounds when this validator stopped. */
+    private static final int RESTART_ROUND_COUNT = 2;
 
     /** What this policy needs from the rest of the core. The constructor calls none of these. */
     public interface Callbacks {
@@ -71,11 +71,13 @@ public final class ConfirmedParents implements ParentPolicy {
     private final StagingLimits limits;
     private final LinkableUnits linkableUnits;
     private final SenderWindows windows;
+    private final StallTimer stalls;
     private final SlotTable<UnitVote> votes;
     private final Set<UnitVote> deferredUnits = new LinkedHashSet<>();
     private long examinedHeight;
-    private long examinedQuorumRound;
-    private long reuseDeadlineMillis = Long.MAX_VALUE;
+
+    /** Units up to this round may have lost their confirmations in a restart of all validators. It is -1 during the replay. */
+    private long restartRound = -1;
 
     public ConfirmedParents(
             CoreContext context,
@@ -93,6 +95,7 @@ public final class ConfirmedParents implements ParentPolicy {
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
         windows = new SenderWindows(context, history);
+        stalls = new StallTimer(context, graph, linkableUnits, new StallListener());
         votes = new SlotTable<>(context.getValidatorCount());
     }
 
@@ -166,6 +169,9 @@ public final class ConfirmedParents implements ParentPolicy {
 
     @Override
     public long runStep() {
+        if (restartRound < 0) {
+            restartRound = deferredUnits.isEmpty() ? 0 : graph.getHighestRound() + RESTART_ROUND_COUNT;
+        }
         if (history.getHeight() != examinedHeight) {
             examinedHeight = history.getHeight();
             linkableUnits.retryAllUnits();
@@ -175,9 +181,10 @@ public final class ConfirmedParents implements ParentPolicy {
         for (UnitVote vote : List.copyOf(deferredUnits)) {
             deadlineMillis = Math.min(deadlineMillis, queryIfDue(vote));
         }
+        deadlineMillis = Math.min(deadlineMillis, stalls.runStep(!deferredUnits.isEmpty()));
         deadlineMillis = Math.min(deadlineMillis, pacer.passDuePayloads());
         deferredUnits.stream().filter(UnitVote::hasQuorum).toList().forEach(this::releaseUnit);
-        return Math.min(deadlineMillis, Math.min(releaseReusingUnitsIfNeeded(), payloads.sendRequests()));
+        return Math.min(deadlineMillis, payloads.sendRequests());
     }
 
     @Override
@@ -272,49 +279,43 @@ public final class ConfirmedParents implements ParentPolicy {
             return Long.MAX_VALUE;
         }
         if (context.getNowMillis() >= vote.getQueryMillis()) {
-            if (!vote.hasQueried()) {
-                pacer.addPayload(vote);
+            if (vote.getReference().round() <= restartRound) {
+                vote.startPacing(pacer);
             }
             vote.sendQuery(context.getNowMillis());
         }
         return vote.getQueryMillis();
     }
 
-    /**
-     * Of two units with one payload, each honest validator links the one that it admits first. Waiting for the other's turn at the pacer
-     * could then stop the rounds for seconds.
-     */
-    private long releaseReusingUnitsIfNeeded() {
-        long quorumRound = linkableUnits.getQuorumRound();
-        boolean isBlocked =
-                graph.getQuorumRound() > quorumRound && deferredUnits.stream().anyMatch(this::isReusing);
-        if (!isBlocked || quorumRound > examinedQuorumRound) {
-            examinedQuorumRound = quorumRound;
-            reuseDeadlineMillis = Long.MAX_VALUE;
+    private final class StallListener implements StallTimer.Listener {
+        @Override
+        public boolean isReusing(UnitState state) {
+            UnitVote vote = findVote(state);
+            return vote != null && vote.confirmation == StagedPayloads.Confirmation.USED;
         }
-        if (isBlocked) {
-            long nextMillis = context.getNowMillis() + REUSE_TIMEOUT_MILLIS;
-            if (context.getNowMillis() >= reuseDeadlineMillis) {
-                reuseDeadlineMillis = nextMillis;
-                new QuorumSearch(context, linkableUnits, state -> isReusing(findVote(state)))
-                        .findDeferredUnits(
-                                Math.max(quorumRound, graph.getCertifiedHeight()) + 1, graph.getQuorumRound())
-                        .forEach(state -> {
-                            payloads.recordReuse(state.getReference().creator());
-                            releaseUnit(Objects.requireNonNull(findVote(state)));
-                        });
+
+        @Override
+        public void releaseReusingUnit(UnitState state) {
+            payloads.penalizeCreator(state.getReference().creator());
+            releaseUnit(Objects.requireNonNull(findVote(state)));
+        }
+
+        @Override
+        public void startVote(UnitState state) {
+            UnitVote vote = findVote(state);
+            if (vote != null) {
+                vote.startPacing(pacer);
             }
-            reuseDeadlineMillis = Math.min(reuseDeadlineMillis, nextMillis);
         }
-        return reuseDeadlineMillis;
-    }
 
-    private @Nullable UnitVote findVote(UnitState state) {
-        return votes.findValue(state.getReference(), UnitVote::getReference);
-    }
+        @Override
+        public void startAllVotes() {
+            deferredUnits.forEach(vote -> vote.startPacing(pacer));
+        }
 
-    private boolean isReusing(@Nullable UnitVote vote) {
-        return vote != null && vote.confirmation == StagedPayloads.Confirmation.USED;
+        private @Nullable UnitVote findVote(UnitState state) {
+            return votes.findValue(state.getReference(), UnitVote::getReference);
+        }
     }
 
     private final class PayloadCallbacks implements StagedPayloads.Callbacks {

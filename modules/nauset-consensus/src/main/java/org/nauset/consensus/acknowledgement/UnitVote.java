@@ -1,5 +1,8 @@
 package org.nauset.consensus.acknowledgement;
 
+import org.nauset.consensus.staging.PayloadPacer;
+import org.nauset.consensus.ledger.Verdict;
+
 import java.util.List;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
@@ -33,6 +36,7 @@ final class UnitVote implements PacedPayload {
     private final VoteSender sender;
     private final VoteTally tally;
     private boolean isChecked;
+    private boolean isPaced;
     private long queryMillis;
     private long queryIntervalMillis;
 
@@ -52,7 +56,7 @@ final class UnitVote implements PacedPayload {
 
     PayloadKey createKey() {
         return new PayloadKey(
-                getCreator(), getReference().round(), getReference().digest().word0());
+                getCreator(), getReference().round(), getReference().digest());
     }
 
     void addVote(int voter, int flags) {
@@ -84,8 +88,12 @@ final class UnitVote implements PacedPayload {
         return queryMillis;
     }
 
-    boolean hasQueried() {
-        return queryIntervalMillis > 0;
+    /** The own vote will follow, unless the unit becomes linkable first. */
+    void startPacing(PayloadPacer pacer) {
+        if (!isPaced) {
+            isPaced = true;
+            pacer.addPayload(this);
+        }
     }
 
     /** Peers keep no vote for a unit that they have not admitted, so each validator asks for the earlier ones. */
@@ -121,8 +129,8 @@ final class UnitVote implements PacedPayload {
     }
 
     @Override
-    public void markChecked() {
-        isChecked = true;
+    public void recordVerdict(Verdict verdict) {
+        isChecked = verdict == Verdict.VALID;
     }
 
     @Override

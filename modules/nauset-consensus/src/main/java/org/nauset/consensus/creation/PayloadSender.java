@@ -1,5 +1,8 @@
 package org.nauset.consensus.creation;
 
+import org.nauset.protocol.control.ControlRecord;
+import org.jspecify.annotations.Nullable;
+
 import java.util.function.Supplier;
 import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.protocol.unit.Unit;
@@ -9,7 +12,8 @@ public abstract class PayloadSender {
     /**
      * The own unit that is being created.
      *
-     * @param isReserved it holds a record, nonces or a clock frame, and so no envelope
+     * @param record takes a unit by itself, so that it always fits
+     * @param isReserved it holds nonces or a clock frame, and so no envelope
      * @param isLimited the queue must keep its envelopes for now
      * @param hasOmittedEnvelopes a block has omitted the envelopes at the head of the queue
      * @param addedIntervalMillis by how much a high load has lengthened the round interval. Copies leave in that time without delaying
@@ -18,6 +22,7 @@ public abstract class PayloadSender {
     record NextUnit(
             long round,
             UnitTime time,
+            @Nullable ControlRecord record,
             boolean isReserved,
             boolean isLimited,
             boolean hasOmittedEnvelopes,
@@ -28,8 +33,8 @@ public abstract class PayloadSender {
     /** Returns when to call it again. */
     public abstract long sendPayloadIfDue();
 
-    /** Passes the envelopes that are in no unit yet to queue, oldest first. */
-    public abstract void endEpoch(EnvelopeQueue queue);
+    /** Passes the envelopes that are in no unit yet back to the queue, oldest first. */
+    public abstract void requeueContents();
 
     /** True if the next unit must wait, because its header must follow a payload. */
     abstract boolean isSending();
@@ -40,9 +45,9 @@ public abstract class PayloadSender {
     /**
      * Returns the content of unit.
      *
-     * @param queue removes envelopes from the queue, for unit or a later one. It is called at most once.
+     * @param source removes envelopes from the queue, for unit or a later one. It is called at most once.
      */
-    abstract UnitContent selectContent(NextUnit unit, Supplier<UnitContent> queue);
+    abstract UnitContent selectContent(NextUnit unit, Supplier<UnitContent> source);
 
     /** Call once unit is durable. */
     abstract void broadcastUnit(Unit unit);

@@ -35,8 +35,14 @@ public final class PayloadStager extends PayloadSender {
 
     private static final long MAX_QUERY_INTERVAL_MILLIS = 2000;
 
-    /** A unit takes an unconfirmed payload this many rounds before a confirmation would be useless, and then needs its own. */
+    /**
+     * A unit takes an unconfirmed payload this many rounds before a confirmation would be useless. If rounds outrun the votes of every
+     * creator, they then stop until the units are confirmed.
+     */
     private static final int EXPIRY_MARGIN_ROUNDS = 2;
+
+    /** A payload that has expired within fewer own units was not slow. This validator has paused, and stages its envelopes again. */
+    private static final int MIN_EXPIRY_UNIT_COUNT = 24;
 
     private static final class Staged {
         final UnitContent content;
@@ -81,6 +87,7 @@ public final class PayloadStager extends PayloadSender {
 
     private final CoreContext context;
     private final PayloadPipeline.Uplink uplink;
+    private final EnvelopeQueue queue;
     private final StagedPayloads payloads;
     private final Deque<Staged> stagedContents = new ArrayDeque<>();
 
@@ -95,7 +102,8 @@ public final class PayloadStager extends PayloadSender {
     private long takenMillis;
     private long takeIntervalMillis;
 
-    public PayloadStager(CoreContext context, PayloadPipeline.Uplink uplink, StagedPayloads payloads) {
+    public PayloadStager(CoreContext context, PayloadPipeline.Uplink uplink, EnvelopeQueue queue, StagedPayloads payloads) {
+        this.queue = queue;
         this.context = context;
         this.uplink = uplink;
         this.payloads = payloads;
@@ -129,8 +137,11 @@ public final class PayloadStager extends PayloadSender {
     }
 
     @Override
-    public void endEpoch(EnvelopeQueue queue) {
-        stagedContents.forEach(staged -> queue.requeueEnvelopes(staged.content.envelopes()));
+    public void requeueContents() {
+        stagedContents.stream()
+                .map(staged -> staged.content.envelopes())
+                .filter(envelopes -> !envelopes.isEmpty())
+                .forEach(queue::requeueEnvelopes);
         stagedContents.clear();
     }
 
@@ -145,7 +156,7 @@ public final class PayloadStager extends PayloadSender {
     }
 
     @Override
-    UnitContent selectContent(NextUnit unit, Supplier<UnitContent> queue) {
+    UnitContent selectContent(NextUnit unit, Supplier<UnitContent> source) {
         unitCount++;
         unitKey = null;
         if (unit.isReserved()) {
@@ -153,10 +164,12 @@ public final class PayloadStager extends PayloadSender {
         }
         updateReadiness(unit.round());
         UnitContent content = pollReadyContent();
-        if (!unit.isLimited() && shouldTakeContent()) {
-            stageContent(queue.get(), unit.round());
+        if (unit.record() != null) {
+            stageContent(UnitContent.createForRecord(unit.record()), unit.round());
+        } else if (!unit.isLimited() && shouldTakeContent()) {
+            stageContent(source.get(), unit.round());
         }
-        return content.envelopes().isEmpty() ? pollReadyContent() : content;
+        return content.isEmpty() ? pollReadyContent() : content;
     }
 
     @Override
@@ -178,13 +191,21 @@ public final class PayloadStager extends PayloadSender {
     }
 
     private void updateReadiness(long round) {
+        Staged oldest = stagedContents.peek();
+        if (oldest != null && isExpired(oldest, round) && unitCount - oldest.unitIndex < MIN_EXPIRY_UNIT_COUNT) {
+            requeueContents();
+        }
         for (Staged staged : stagedContents) {
             if (!staged.isReady && staged.isSent && staged.key != null && payloads.isConfirmed(staged.key)) {
                 staged.isReady = true;
                 delayUnitCount = unitCount - staged.unitIndex;
             }
-            staged.isReady |= round + EXPIRY_MARGIN_ROUNDS > staged.round + StagingLimits.MAX_AGE_ROUNDS;
+            staged.isReady |= isExpired(staged, round);
         }
+    }
+
+    private static boolean isExpired(Staged staged, long round) {
+        return staged.payload != null && round + EXPIRY_MARGIN_ROUNDS > staged.round + StagingLimits.MAX_AGE_ROUNDS;
     }
 
     private UnitContent pollReadyContent() {
@@ -218,8 +239,8 @@ public final class PayloadStager extends PayloadSender {
     private void stageContent(UnitContent content, long round) {
         takeIntervalMillis = context.getNowMillis() - takenMillis;
         takenMillis = context.getNowMillis();
-        if (!content.envelopes().isEmpty()) {
-            Bytes payload = UnitPayload.encode(context.cluster().getCommittee(), 0, 0, null, content.frames());
+        if (!content.isEmpty()) {
+            Bytes payload = UnitPayload.encode(context.cluster().getCommittee(), 0, 0, content.record(), content.frames());
             PayloadCost cost = new PayloadCost(
                     payload.getLength(),
                     content.frames().size(),

@@ -6,7 +6,7 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.MalformedException;
 
-/** The sender's votes. Consecutive ones of one round share its encoding, and then take 10 bytes each. */
+/** The sender's votes. Consecutive ones of one round share its encoding, and then take 18 bytes each. */
 public record PayloadVotes(List<Vote> votes) implements PeerMessage {
     public static final int MAX_VOTE_COUNT = 1024;
 
@@ -42,7 +42,7 @@ public record PayloadVotes(List<Vote> votes) implements PeerMessage {
             if (flags >= ROUND && round == previousRound) {
                 throw new MalformedException("round=" + round + " repeats that of the previous vote");
             }
-            votes.add(new Vote(new PayloadKey(reader.readUnsignedByte(), round, reader.readLong()), flags & ~ROUND));
+            votes.add(new Vote(PayloadKey.readInRound(round, reader), flags & ~ROUND));
         }
         return new PayloadVotes(List.copyOf(votes));
     }
@@ -54,7 +54,7 @@ public record PayloadVotes(List<Vote> votes) implements PeerMessage {
 
     @Override
     public int estimateEncodedBytes() {
-        return ByteWriter.DEFAULT_CAPACITY_BYTES + 10 * votes.size();
+        return ByteWriter.DEFAULT_CAPACITY_BYTES + 18 * votes.size();
     }
 
     @Override
@@ -69,7 +69,7 @@ public record PayloadVotes(List<Vote> votes) implements PeerMessage {
                 round = key.round();
                 writer.writeUnsignedByte(vote.flags() | ROUND).writeLong(round);
             }
-            writer.writeUnsignedByte(key.creator()).writeLong(key.digestPrefix());
+            key.writeWithoutRound(writer);
         }
     }
 }

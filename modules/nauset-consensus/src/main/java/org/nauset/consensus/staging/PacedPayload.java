@@ -1,5 +1,7 @@
 package org.nauset.consensus.staging;
 
+import org.nauset.consensus.ledger.Verdict;
+
 import java.util.List;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -15,11 +17,11 @@ public interface PacedPayload {
     /** True until its unit is certified, or it has expired. */
     boolean isOpen();
 
-    /** False once it is closed, or this validator has confirmed it. */
+    /** False once it is closed, or this validator has confirmed it or will not vote. */
     boolean needsVote();
 
-    /** This validator has found every signature valid. */
-    void markChecked();
+    /** VALID if this validator has found every signature valid, and INVALID if one is not. */
+    void recordVerdict(Verdict verdict);
 
     /** It has passed the pacing. */
     void voteHeld();

@@ -58,6 +58,7 @@ final class PacingStage {
     }
 
     private final Clock clock;
+    private final int quorumSize;
     private final ToIntFunction<PayloadCost> costGetter;
     private final long minWindowCost;
     private final double poolCostPerMillisecond;
@@ -79,6 +80,7 @@ final class PacingStage {
             PoolWork poolWork,
             Consumer<PacedPayload> listener) {
         clock = context.ports().clock();
+        quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.costGetter = costGetter;
         this.minWindowCost = minWindowCost;
         this.poolCostPerMillisecond = poolCostPerMillisecond;
@@ -133,7 +135,9 @@ final class PacingStage {
         long[] openCosts = new long[accounts.size()];
         Arrays.setAll(openCosts, creator -> accounts.get(creator).openCost);
         Arrays.sort(openCosts);
-        return Math.max(minWindowCost, MEDIAN_FACTOR * openCosts[openCosts.length / 2]);
+        // Stopped creators must not lower the median, and zeros complete a quorum, so that liars are a minority.
+        int count = Math.max(quorumSize, (int) Arrays.stream(openCosts).filter(cost -> cost > 0).count());
+        return Math.max(minWindowCost, MEDIAN_FACTOR * openCosts[openCosts.length - count + count / 2]);
     }
 
     /** Returns true if a payload remains. */

@@ -11,22 +11,18 @@ import org.nauset.protocol.envelope.Envelope;
 /**
  * Decides when this validator votes for a payload, and so how much each creator can have ordered. It paces bytes, and then signatures.
  * Signatures beyond the creator's window are checked before the vote, by one task at a time, so a flood of them uses only spare CPU time.
- * Every payload passes in the end, whatever its signatures.
  */
 public final class PayloadPacer {
-    /** The windows of all creators together, while most are idle. */
-    private static final int MIN_TOTAL_WINDOW_BYTES = 4 << 20;
+    /** A creator's window while most others are idle. */
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
 
-    private static final int MIN_TOTAL_WINDOW_ENVELOPE_COUNT = 8192;
+    private static final int MIN_WINDOW_ENVELOPE_COUNT = 128;
 
-    /** The pool carries what one uplink of this rate can broadcast: 16 MB/s among 64 validators. */
-    private static final double POOL_UPLINK_BYTES_PER_MILLISECOND = 1e6;
+    /** The pool carries one full payload in this time: 16 MB/s among 64 validators, which is what a busy creator's 8 Gbit/s can broadcast. */
+    private static final double POOL_MILLIS_PER_FULL_PAYLOAD = 32;
 
-    /** About half of one core. It also paces envelopes whose gateways are not enrolled yet, which cost no check now. */
-    private static final double MIN_POOL_ENVELOPES_PER_MILLISECOND = 12;
-
-    /** The same uplink's envelopes, if each has this size. */
-    private static final int POOL_ENVELOPE_BYTES = 2048;
+    /** Under half of one core. It also paces envelopes whose gateways are not enrolled yet, which cost no check now. */
+    private static final double POOL_ENVELOPES_PER_MILLISECOND = 10;
 
     /** About 2 ms of work. */
     private static final int TASK_ENVELOPE_COUNT = 64;
@@ -43,20 +39,18 @@ public final class PayloadPacer {
         tasks = context.ports().tasks();
         this.registry = registry;
         this.isChecking = isChecking;
-        int validatorCount = context.getValidatorCount();
-        double poolBytesPerMillisecond = POOL_UPLINK_BYTES_PER_MILLISECOND / Math.max(1, validatorCount - 1);
         signatureStage = new PacingStage(
                 context,
                 PayloadCost::envelopeCount,
-                MIN_TOTAL_WINDOW_ENVELOPE_COUNT / validatorCount,
-                Math.max(MIN_POOL_ENVELOPES_PER_MILLISECOND, poolBytesPerMillisecond / POOL_ENVELOPE_BYTES),
+                MIN_WINDOW_ENVELOPE_COUNT,
+                POOL_ENVELOPES_PER_MILLISECOND,
                 (payload, completionHandler) -> checkEnvelopes(payload, payload.loadEnvelopes(), completionHandler),
                 PacedPayload::voteHeld);
         byteStage = new PacingStage(
                 context,
                 PayloadCost::sizeBytes,
-                MIN_TOTAL_WINDOW_BYTES / validatorCount,
-                poolBytesPerMillisecond,
+                MIN_WINDOW_BYTES,
+                context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD,
                 (_, completionHandler) -> completionHandler.run(),
                 signatureStage::addPayload);
     }
@@ -81,22 +75,25 @@ public final class PayloadPacer {
     }
 
     private void checkEnvelopes(PacedPayload payload, List<Envelope> unchecked, Runnable completionHandler) {
-        if (unchecked.isEmpty()) {
-            payload.markChecked();
-        }
         if (unchecked.isEmpty() || !payload.needsVote() || !isChecking.getAsBoolean()) {
+            payload.recordVerdict(unchecked.isEmpty() ? Verdict.VALID : Verdict.UNKNOWN_CLIENT);
             completionHandler.run();
             return;
         }
         List<Envelope> part = unchecked.subList(0, Math.min(TASK_ENVELOPE_COUNT, unchecked.size()));
         tasks.runTask(
                 TaskRunner.Priority.FORWARDED_VERIFICATION,
-                () -> part.stream().map(registry::verifyEnvelope).allMatch(Verdict.VALID::equals),
-                isValid -> {
+                () -> part.stream()
+                        .map(registry::verifyEnvelope)
+                        .filter(verdict -> verdict != Verdict.VALID)
+                        .findFirst()
+                        .orElse(Verdict.VALID),
+                verdict -> {
                     verifiedSignatureCount += part.size();
-                    if (isValid) {
+                    if (verdict == Verdict.VALID) {
                         checkEnvelopes(payload, unchecked.subList(part.size(), unchecked.size()), completionHandler);
                     } else {
+                        payload.recordVerdict(verdict);
                         completionHandler.run();
                     }
                 });

@@ -42,9 +42,12 @@ final class PayloadServer {
     }
 
     void handleRequest(int peer, PayloadKey key) {
-        Bytes payload = budget.getDebtBytes(peer) < BURST_BYTES ? slots.loadPayload(key) : null;
-        if (payload != null && tryChargePeer(peer, payload.getLength())) {
-            context.ports().network().send(peer, new StagedPayload(key.creator(), key.round(), payload));
+        PayloadSlot slot = slots.findSlot(key.round(), key.creator());
+        if (slot != null
+                && slot.payload != null
+                && slot.hasPayload(key.digestPrefix())
+                && tryChargePeer(peer, slot.payload.encoded().getLength())) {
+            context.ports().network().send(peer, new StagedPayload(key.creator(), key.round(), slot.payload.encoded()));
         }
     }
 
@@ -57,7 +60,7 @@ final class PayloadServer {
 
     PeerMessage createUnitMessage(int peer, AdmittedUnit unit, List<Digest> strongParentDigests) {
         PayloadSlot slot = slots.findSlot(unit.getHeader(), candidate -> unit.equals(candidate.unit));
-        if (slot != null && expectsPayload(peer, slot)) {
+        if (slot != null && slot.payload != null && expectsPayload(peer, slot)) {
             if (slot.headerCounts == null) {
                 slot.headerCounts = new byte[context.getValidatorCount()];
             }
@@ -66,7 +69,7 @@ final class PayloadServer {
                 return new StagedUnit(
                         strongParentDigests,
                         unit.getSignedHeader(),
-                        slot.createKey(slot.votes.getSelectedPrefix()),
+                        slot.createKey(slot.votes.getVotedPrefix(peer)),
                         unit.getClockMillis() - unit.getHeader().timestampMillis());
             }
         }
@@ -75,7 +78,7 @@ final class PayloadServer {
 
     /** A peer that has confirmed a payload without holding it fetches it from any of its holders, unless it lags. */
     private boolean expectsPayload(int peer, PayloadSlot slot) {
-        int flags = slot.votes.getFlags(peer, slot.votes.getSelectedPrefix());
+        int flags = slot.votes.getFlags(peer, slot.votes.getVotedPrefix(peer));
         return (flags & PayloadVotes.HELD) != 0
                 || (flags != 0 && graph.getNewestRound(peer) + CURRENT_PEER_ROUNDS >= graph.getQuorumRound());
     }

@@ -14,7 +14,7 @@ final class PayloadSlot {
     final long round;
     final SlotVotes votes;
 
-    /** The creator's first payload, or the selected one. It is dropped once its unit is admitted or ordered. */
+    /** The creator's first payload, or the selected one. It is dropped when the slot closes. */
     @Nullable
     VerifiedPayload payload;
 
@@ -49,11 +49,11 @@ final class PayloadSlot {
         votes = new SlotVotes(committee);
     }
 
-    boolean hasPayload(long digestPrefix) {
-        return payload != null && payload.digest().word0() == digestPrefix;
+    boolean hasPayload(Digest digest) {
+        return payload != null && PayloadKey.haveEqualPrefixes(payload.digest(), digest);
     }
 
-    PayloadKey createKey(long digestPrefix) {
-        return new PayloadKey(creator, round, digestPrefix);
+    PayloadKey createKey(Digest digest) {
+        return new PayloadKey(creator, round, digest);
     }
 }

@@ -18,10 +18,13 @@ import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
 
 /**
- * The staged payloads in memory, and their slots. A payload that has got a vote is never evicted before its use or expiry, because a liar could
+ * The staged payloads in memory, and their slots. A payload that has got a vote stays until its unit is certified or it expires, because a liar could
  * otherwise have it confirmed, make its holders forget it, and leave its distribution to the one validator that gets its unit.
  */
 final class PayloadSlots {
+    /** A payload counts less once a unit has it, so that slow checkpoints do not fill an honest creator's window. */
+    private static final double USED_WEIGHT = 0.25;
+
     private final Committee committee;
     private final UnitGraph graph;
     private final OrderingHistory history;
@@ -86,55 +89,49 @@ final class PayloadSlots {
     }
 
     void storePayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
-        dropPayload(slot);
         slot.payload = payload;
-        slot.windowFraction = limits.computeFraction(cost);
-        windowSizes[slot.creator] += slot.windowFraction;
+        resizeCharge(slot, (slot.unit == null ? 1 : USED_WEIGHT) * limits.computeFraction(cost));
         tracer.recordStagedSize(slot.creator, windowSizes[slot.creator]);
         openSlots.add(slot);
     }
 
-    /** From now on, the DAG has the payload. */
+    /** The payload stays, because peers may still need it, or a second unit. */
     void recordUse(PayloadSlot slot, AdmittedUnit unit) {
         slot.unit = unit;
-        dropPayload(slot);
+        resizeCharge(slot, USED_WEIGHT * slot.windowFraction);
         openSlots.add(slot);
     }
 
-    /** Returns the encoded payload of key, or null. */
-    @Nullable
-    Bytes loadPayload(PayloadKey key) {
-        PayloadSlot slot = findSlot(key.round(), key.creator());
-        if (slot != null && slot.payload != null && slot.hasPayload(key.digestPrefix())) {
-            return slot.payload.encoded();
-        }
-        return slot != null
-                        && slot.unit != null
-                        && slot.votes.isSelected(key.digestPrefix())
-                        && slot.unit.getReference().round() >= graph.getFloor()
-                ? UnitPayload.replaceClockLead(graph.loadUnit(slot.unit).payload(), 0)
-                : null;
+    /** Makes space in the creator's window, by dropping its oldest payloads that were staged up to maxRound. */
+    void evictPayloads(int creator, long maxRound) {
+        openSlots.removeIf(slot -> {
+            boolean isEvicted = slot.creator == creator && slot.round <= maxRound && hasFullWindow(creator);
+            return isEvicted && closeSlot(slot);
+        });
     }
 
     /** Call after the graph's floor has advanced, and before the history is pruned. */
     void closeSlots() {
-        openSlots.removeIf(slot -> {
-            slot.isClosed = slot.round < getLowestRound()
-                    || (slot.unit != null
-                            ? slot.unit.isCertified()
-                                    || slot.unit.getReference().round() < graph.getFloor()
-                            : slot.receivedUnit != null && history.isOrdered(slot.receivedUnit));
-            if (slot.isClosed) {
-                dropPayload(slot);
-            }
-            return slot.isClosed;
-        });
+        openSlots.removeIf(slot -> (slot.round < getLowestRound() || isOrdered(slot)) && closeSlot(slot));
         slots.removeBelow(getLowestRound());
     }
 
-    private void dropPayload(PayloadSlot slot) {
-        windowSizes[slot.creator] -= slot.windowFraction;
-        slot.windowFraction = 0;
+    private boolean isOrdered(PayloadSlot slot) {
+        return slot.unit != null
+                ? slot.unit.isCertified()
+                : slot.receivedUnit != null && history.isOrdered(slot.receivedUnit);
+    }
+
+    /** Returns true. */
+    private boolean closeSlot(PayloadSlot slot) {
+        slot.isClosed = true;
         slot.payload = null;
+        resizeCharge(slot, 0);
+        return true;
+    }
+
+    private void resizeCharge(PayloadSlot slot, double fraction) {
+        windowSizes[slot.creator] += fraction - slot.windowFraction;
+        slot.windowFraction = fraction;
     }
 }

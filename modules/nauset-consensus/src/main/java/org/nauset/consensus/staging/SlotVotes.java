@@ -1,8 +1,11 @@
 package org.nauset.consensus.staging;
 
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.Collections;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.encoding.Digest;
+import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.PayloadKey;
 
 /** The votes for the payloads of one creator and round. At most one of those gets a quorum, so only each sender's latest vote is kept. */
 final class SlotVotes {
@@ -10,25 +13,29 @@ final class SlotVotes {
     private VoteTally tally;
 
     /** By sender, until a payload is selected. */
-    private long @Nullable [] digestPrefixes;
+    private Digest @Nullable [] digestPrefixes;
 
-    private long selectedPrefix;
+    /** That of the selected payload, or until then of the latest vote. Equal prefixes share it. */
+    private Digest latestPrefix = Digest.ZERO;
 
     SlotVotes(Committee committee) {
         this.committee = committee;
         tally = new VoteTally(committee);
-        digestPrefixes = new long[committee.getValidatorCount()];
+        digestPrefixes = Collections.nCopies(committee.getValidatorCount(), Digest.ZERO).toArray(Digest[]::new);
     }
 
     /** Returns true if this vote has selected its payload, which this validator must then confirm. */
-    boolean addVote(int sender, long digestPrefix, int flags) {
-        long[] prefixes = digestPrefixes;
+    boolean addVote(int sender, Digest digest, int flags) {
+        Digest[] prefixes = digestPrefixes;
         if (prefixes == null) {
-            tally.addVote(sender, digestPrefix == selectedPrefix ? flags : 0);
+            tally.addVote(sender, isSelected(digest) ? flags : 0);
             return false;
         }
-        if (prefixes[sender] != digestPrefix) {
-            prefixes[sender] = digestPrefix;
+        if (!PayloadKey.haveEqualPrefixes(latestPrefix, digest)) {
+            latestPrefix = digest;
+        }
+        if (!PayloadKey.haveEqualPrefixes(prefixes[sender], digest)) {
+            prefixes[sender] = latestPrefix;
             tally.removeVotes(sender);
         }
         tally.addVote(sender, flags);
@@ -37,11 +44,10 @@ final class SlotVotes {
         }
         VoteTally matching = new VoteTally(committee);
         for (int voter = 0; voter < prefixes.length; voter++) {
-            matching.addVote(voter, prefixes[voter] == digestPrefix ? tally.getFlags(voter) : 0);
+            matching.addVote(voter, getFlags(voter, digest));
         }
         if (matching.justifiesConfirmation()) {
             tally = matching;
-            selectedPrefix = digestPrefix;
             digestPrefixes = null;
         }
         return hasSelection();
@@ -51,18 +57,13 @@ final class SlotVotes {
         return digestPrefixes == null;
     }
 
-    /** Only if {@link #hasSelection}. */
-    long getSelectedPrefix() {
-        return selectedPrefix;
+    /** The payload of validator's latest vote, or the selected one. */
+    Digest getVotedPrefix(int validator) {
+        return digestPrefixes == null ? latestPrefix : digestPrefixes[validator];
     }
 
-    /** The payload of validator's latest vote. */
-    long getVotedPrefix(int validator) {
-        return digestPrefixes == null ? selectedPrefix : digestPrefixes[validator];
-    }
-
-    boolean isSelected(long digestPrefix) {
-        return hasSelection() && selectedPrefix == digestPrefix;
+    boolean isSelected(Digest digest) {
+        return hasSelection() && PayloadKey.haveEqualPrefixes(latestPrefix, digest);
     }
 
     /** True if the selected payload has a quorum of confirmations. */
@@ -70,8 +71,8 @@ final class SlotVotes {
         return hasSelection() && tally.hasQuorum();
     }
 
-    int getFlags(int validator, long digestPrefix) {
-        return getVotedPrefix(validator) == digestPrefix ? tally.getFlags(validator) : 0;
+    int getFlags(int validator, Digest digest) {
+        return PayloadKey.haveEqualPrefixes(getVotedPrefix(validator), digest) ? tally.getFlags(validator) : 0;
     }
 
     BitSet copyHolders() {

@@ -1,5 +1,7 @@
 package org.nauset.consensus.staging;
 
+import org.nauset.consensus.ledger.Verdict;
+
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +29,11 @@ import org.nauset.protocol.unit.UnitPayload;
 
 /** The core's entry point for staged payloads: it stores them, votes, fetches the withheld ones, and joins them with their units. */
 public final class StagedPayloads {
-    /** Payloads and votes are kept up to this many rounds above the highest known one. */
-    private static final int MAX_ROUNDS_AHEAD = 24;
+    /** Payloads are kept up to this many rounds above the highest known one. */
+    private static final int MAX_PAYLOAD_ROUNDS_AHEAD = 16;
+
+    /** Higher, so that a slower validator keeps the votes for every payload that a faster one holds. */
+    private static final int MAX_VOTE_ROUNDS_AHEAD = 40;
 
     /** How long the copy of a creator that delivers its payloads may take after a quorum has voted. */
     private static final long COPY_TIMEOUT_MILLIS = 250;
@@ -44,8 +49,8 @@ public final class StagedPayloads {
 
     private static final long READ_PAUSE_MILLIS = 2000;
 
-    /** A creator whose payload was in two units gets no vote for so many rounds. */
-    private static final int REUSE_PENALTY_ROUNDS = 4096;
+    /** A creator whose payload was in two units, or had an invalid signature, gets no vote for so many rounds. */
+    private static final int PENALTY_ROUNDS = 4096;
 
     /** What a confirmation means for an admitted unit. */
     public enum Confirmation {
@@ -88,6 +93,9 @@ public final class StagedPayloads {
     private final long[] penaltyEndRounds;
     private final double[] droppedSizes;
 
+    /** This validator may have missed the units of payloads up to this round, so they are the only ones that it evicts. */
+    private long laggedRound;
+
     public StagedPayloads(
             CoreContext context,
             UnitGraph graph,
@@ -120,8 +128,8 @@ public final class StagedPayloads {
     public PayloadKey addOwnPayload(long round, VerifiedPayload payload, PayloadCost cost) {
         PayloadSlot slot = slots.getSlot(round, context.getOwnIndex());
         slots.storePayload(slot, payload, cost);
-        addOwnVote(slot, payload.digest().word0(), PayloadVotes.HELD);
-        return slot.createKey(payload.digest().word0());
+        addOwnVote(slot, payload.digest(), PayloadVotes.HELD);
+        return slot.createKey(payload.digest());
     }
 
     public boolean isConfirmed(PayloadKey key) {
@@ -143,12 +151,15 @@ public final class StagedPayloads {
             return;
         }
         PayloadKey key = new PayloadKey(
-                message.creator(), message.round(), payload.digest().word0());
+                message.creator(), message.round(), payload.digest());
         fetcher.removeFetch(key, peer);
-        if (isInRange(key.round())) {
+        if (isInRange(key.round(), MAX_PAYLOAD_ROUNDS_AHEAD)) {
             PayloadSlot slot = slots.getSlot(key.round(), key.creator());
             if (peer == key.creator()) {
                 deliveredRounds[peer] = Math.max(deliveredRounds[peer], key.round());
+            }
+            if (slots.hasFullWindow(key.creator())) {
+                slots.evictPayloads(key.creator(), callbacks.isLagging() ? Long.MAX_VALUE : laggedRound);
             }
             if (slot.votes.isSelected(key.digestPrefix())) {
                 storeSelectedPayload(slot, payload, cost);
@@ -161,7 +172,7 @@ public final class StagedPayloads {
 
     public void handleVote(int peer, PayloadVotes.Vote vote) {
         PayloadKey key = vote.key();
-        if (isInRange(key.round())) {
+        if (isInRange(key.round(), MAX_VOTE_ROUNDS_AHEAD)) {
             PayloadSlot slot = slots.getSlot(key.round(), key.creator());
             addVote(slot, peer, key.digestPrefix(), vote.flags());
             if (vote.hasFlag(PayloadVotes.QUERY) && peer == key.creator()) {
@@ -177,7 +188,7 @@ public final class StagedPayloads {
                 peer,
                 slots.streamOpenSlots()
                         .map(slot -> {
-                            long digestPrefix = slot.votes.getVotedPrefix(ownIndex);
+                            Digest digestPrefix = slot.votes.getVotedPrefix(ownIndex);
                             return new PayloadVotes.Vote(
                                     slot.createKey(digestPrefix), slot.votes.getFlags(ownIndex, digestPrefix));
                         })
@@ -216,28 +227,28 @@ public final class StagedPayloads {
 
     /** True if this validator has confirmed the payload of the unit of header, and no unit has used it. */
     public boolean isExpected(UnitHeader header, Digest stagedDigest) {
-        return slots.findSlot(header, slot -> slot.unit == null && slot.votes.isSelected(stagedDigest.word0())) != null;
+        return slots.findSlot(header, slot -> slot.unit == null && slot.votes.isSelected(stagedDigest)) != null;
     }
 
     /** Gives an unused confirmation to unit, if there is one. */
     public Confirmation claimConfirmation(AdmittedUnit unit, Digest stagedDigest) {
-        Predicate<PayloadSlot> isMatch = slot -> slot.isConfirmed && slot.votes.isSelected(stagedDigest.word0());
+        Predicate<PayloadSlot> isMatch = slot -> slot.isConfirmed && slot.votes.isSelected(stagedDigest);
         PayloadSlot slot = slots.findSlot(unit.getHeader(), isMatch.and(candidate -> candidate.unit == null));
         if (slot != null) {
             slots.recordUse(slot, unit);
-            fetcher.removeFetch(slot.createKey(stagedDigest.word0()), -1);
+            fetcher.removeFetch(slot.createKey(stagedDigest), -1);
             return stagedDigest.equals(slot.checkedDigest) ? Confirmation.CHECKED : Confirmation.VALID;
         }
-        PayloadSlot holder = slots.findSlot(unit.getHeader(), candidate -> candidate.hasPayload(stagedDigest.word0()));
+        PayloadSlot holder = slots.findSlot(unit.getHeader(), candidate -> candidate.hasPayload(stagedDigest));
         if (holder != null) {
             holder.receivedUnit = unit.getReference();
         }
         return slots.findSlot(unit.getHeader(), isMatch) == null ? Confirmation.NONE : Confirmation.USED;
     }
 
-    /** A round has needed a unit of creator whose confirmation was {@link Confirmation#USED}. */
-    public void recordReuse(int creator) {
-        penaltyEndRounds[creator] = graph.getQuorumRound() + REUSE_PENALTY_ROUNDS;
+    /** Call if a round has needed a unit of creator whose confirmation was {@link Confirmation#USED}. */
+    public void penalizeCreator(int creator) {
+        penaltyEndRounds[creator] = graph.getQuorumRound() + PENALTY_ROUNDS;
     }
 
     /** Returns the cheapest message that gives peer an admitted unit. */
@@ -252,6 +263,7 @@ public final class StagedPayloads {
 
     /** Call after the graph's floor has advanced, and before the history is pruned. */
     public void closeSlots() {
+        laggedRound = callbacks.isLagging() ? callbacks.getClusterHeight() : laggedRound;
         slots.closeSlots();
     }
 
@@ -259,17 +271,25 @@ public final class StagedPayloads {
         return fetcher.getRequestCount();
     }
 
-    private boolean isInRange(long round) {
+    private boolean isPenalized(int creator) {
+        return graph.getQuorumRound() < penaltyEndRounds[creator];
+    }
+
+    private boolean isSelected(PayloadKey key) {
+        PayloadSlot slot = slots.findSlot(key.round(), key.creator());
+        return slot != null && slot.votes.isSelected(key.digestPrefix());
+    }
+
+    private boolean isInRange(long round, int maxRoundsAhead) {
         long reachedRound =
                 Math.max(graph.getHighestRound(), Math.min(callbacks.getClusterHeight(), graph.getCeiling()));
-        return round >= slots.getLowestRound() && round <= reachedRound + MAX_ROUNDS_AHEAD;
+        return round >= slots.getLowestRound() && round <= reachedRound + maxRoundsAhead;
     }
 
     /** The windows of the f + 1 honest holders have bounded it. */
     private void storeSelectedPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
-        if (slot.unit == null
-                && !slot.isClosed
-                && !slot.hasPayload(payload.digest().word0())) {
+        if (!slot.isClosed
+                && !slot.hasPayload(payload.digest())) {
             slots.storePayload(slot, payload, cost);
         }
     }
@@ -280,7 +300,7 @@ public final class StagedPayloads {
         if (isLiar
                 || !(slots.hasFullWindow(creator)
                         || callbacks.isFaulty(creator)
-                        || graph.getQuorumRound() < penaltyEndRounds[creator])) {
+                        || isPenalized(creator))) {
             droppedSizes[creator] = 0;
             slot.isReceived = true;
             slots.storePayload(slot, payload, cost);
@@ -290,7 +310,7 @@ public final class StagedPayloads {
             } else {
                 pacer.addPayload(paced);
             }
-        } else if (slots.hasFullWindow(creator) && !callbacks.isLagging()) {
+        } else if (slots.hasFullWindow(creator)) {
             droppedSizes[creator] += limits.computeFraction(cost);
             if (droppedSizes[creator] > MAX_DROPPED_SIZE) {
                 droppedSizes[creator] = 0;
@@ -299,12 +319,12 @@ public final class StagedPayloads {
         }
     }
 
-    private void addOwnVote(PayloadSlot slot, long digestPrefix, int flag) {
+    private void addOwnVote(PayloadSlot slot, Digest digestPrefix, int flag) {
         sender.addVote(slot.createKey(digestPrefix), flag);
         addVote(slot, context.getOwnIndex(), digestPrefix, flag);
     }
 
-    private void addVote(PayloadSlot slot, int voter, long digestPrefix, int flags) {
+    private void addVote(PayloadSlot slot, int voter, Digest digestPrefix, int flags) {
         if (slot.votes.addVote(voter, digestPrefix, flags)) {
             if (!slot.hasPayload(digestPrefix) && !callbacks.isLagging()) {
                 long deliveredRound = deliveredRounds[slot.creator];
@@ -336,13 +356,13 @@ public final class StagedPayloads {
     /** Without votes, only the header's sender is asked, so a false header costs no other peer anything. */
     private void awaitPayload(int peer, StagedUnit message, @Nullable PayloadSlot slot) {
         PayloadKey key = message.key();
-        BitSet sources = slot != null && slot.unit == null && slot.votes.isSelected(key.digestPrefix())
+        BitSet sources = slot != null && !slot.isClosed && isSelected(key)
                 ? slot.votes.copyHolders()
                 : new BitSet();
         sources.set(peer);
         fetcher.addFetch(key, sources, 0);
         PayloadKey displacedKey = decoder.addHeader(peer, message);
-        if (displacedKey != null) {
+        if (displacedKey != null && !isSelected(displacedKey)) {
             fetcher.removeFetch(displacedKey, -1);
         }
     }
@@ -392,18 +412,22 @@ public final class StagedPayloads {
 
         @Override
         public boolean needsVote() {
-            return isOpen() && !slot.votes.hasSelection();
+            return isOpen() && !slot.votes.hasSelection() && !isPenalized(slot.creator);
         }
 
         @Override
-        public void markChecked() {
-            slot.checkedDigest = digest;
+        public void recordVerdict(Verdict verdict) {
+            if (verdict == Verdict.VALID) {
+                slot.checkedDigest = digest;
+            } else if (verdict == Verdict.INVALID) {
+                penalizeCreator(slot.creator);
+            }
         }
 
         @Override
         public void voteHeld() {
             if (needsVote()) {
-                addOwnVote(slot, digest.word0(), PayloadVotes.HELD);
+                addOwnVote(slot, digest, PayloadVotes.HELD);
             }
         }
     }

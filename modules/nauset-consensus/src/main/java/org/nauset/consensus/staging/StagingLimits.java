@@ -23,7 +23,7 @@ public final class StagingLimits {
     /** A unit with only a clock lead and a root of nonces is always small. */
     private static final int MIN_SMALL_BYTES = 64;
 
-    private static final int MAX_SMALL_BYTES = 64 << 10;
+    private static final int MAX_SMALL_BYTES = 4 << 10;
 
     /** A small payload has at most this part of a full one. */
     private static final int SMALL_PAYLOADS_PER_FULL = 16;

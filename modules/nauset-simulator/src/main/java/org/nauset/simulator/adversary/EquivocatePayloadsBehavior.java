@@ -21,7 +21,7 @@ final class EquivocatePayloadsBehavior implements ByzantineBehavior {
 
     private final AdversaryContext context;
     private final VictimRanking ranking;
-    private final SequencedMap<Slot, Long> variantPrefixes = new LinkedHashMap<>();
+    private final SequencedMap<Slot, Digest> variantPrefixes = new LinkedHashMap<>();
 
     EquivocatePayloadsBehavior(AdversaryContext context) {
         this.context = context;
@@ -57,7 +57,7 @@ final class EquivocatePayloadsBehavior implements ByzantineBehavior {
 
     private PayloadVotes.Vote rewriteVote(int peer, PayloadVotes.Vote vote) {
         PayloadKey key = vote.key();
-        Long prefix = variantPrefixes.get(new Slot(key.round(), key.creator()));
+        Digest prefix = variantPrefixes.get(new Slot(key.round(), key.creator()));
         return prefix == null || vote.hasFlag(PayloadVotes.UNIT) || !isVictim(peer, key.creator(), key.round())
                 ? vote
                 : new PayloadVotes.Vote(
@@ -73,8 +73,7 @@ final class EquivocatePayloadsBehavior implements ByzantineBehavior {
     private void recordVariant(StagedPayload staged) {
         variantPrefixes.computeIfAbsent(
                 new Slot(staged.round(), staged.creator()),
-                _ -> UnitPayload.computeDigest(createVariant(staged, 1).payload())
-                        .word0());
+                _ -> UnitPayload.computeDigest(createVariant(staged, 1).payload()));
         if (variantPrefixes.size() > MAX_VARIANT_COUNT) {
             variantPrefixes.pollFirstEntry();
         }

@@ -31,7 +31,7 @@ final class FalsePayloadHintsBehavior implements ByzantineBehavior {
                     new PayloadKey(
                             staged.creator(),
                             staged.round(),
-                            message.getPayload().digest().word0()));
+                            message.getPayload().digest()));
         } else if (message.getMessage() instanceof StagedUnit unit
                 && peer == unit.key().creator()) {
             context.countLie("false_headers");
@@ -63,7 +63,7 @@ final class FalsePayloadHintsBehavior implements ByzantineBehavior {
                     case 1 -> newestKeysByCreator.getOrDefault(key.creator(), key);
                     default ->
                         new PayloadKey(
-                                key.creator(), key.round(), context.random().nextLong());
+                                key.creator(), key.round(), new Digest(context.random().nextLong(), 0, 0, 0));
                 },
                 choice == 0 ? unit.clockLeadMillis() ^ 1 : unit.clockLeadMillis());
     }

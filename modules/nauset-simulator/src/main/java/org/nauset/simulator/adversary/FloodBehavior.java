@@ -57,7 +57,7 @@ final class FloodBehavior implements ByzantineBehavior {
             stagedKeys.add(new PayloadKey(
                     staged.creator(),
                     staged.round(),
-                    message.getPayload().digest().word0()));
+                    message.getPayload().digest()));
         }
     }
 

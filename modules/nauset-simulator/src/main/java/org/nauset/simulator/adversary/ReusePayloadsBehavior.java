@@ -50,14 +50,14 @@ final class ReusePayloadsBehavior implements ByzantineBehavior {
             newestKey = new PayloadKey(
                     staged.creator(),
                     staged.round(),
-                    UnitPayload.computeDigest(staged.payload()).word0());
+                    UnitPayload.computeDigest(staged.payload()));
         }
         Unit unit = context.findOwnUnit(message);
         boolean sendsHeader = unit != null
                 && newestKey != null
                 && peer % 2 == 0
                 && !context.isColluder(peer)
-                && StagedPayloads.computeStagedDigest(unit).word0() == newestKey.digestPrefix();
+                && PayloadKey.haveEqualPrefixes(StagedPayloads.computeStagedDigest(unit), newestKey.digestPrefix());
         sender.sendMessage(
                 peer,
                 sendsHeader

@@ -1,5 +1,7 @@
 package org.nauset.simulator.scripted;
 
+import org.nauset.consensus.message.PayloadKey;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -73,7 +75,7 @@ final class ScriptedCluster {
 
     final ClusterKeys keys;
     final SimulatedCluster simulation;
-    private final Map<Long, Bytes> stagedPayloads = new HashMap<>();
+    private final Map<Digest, Bytes> stagedPayloads = new HashMap<>();
     private final SimulationContext context;
     private final Map<Integer, ByzantinePeer> byzantinePeers = new TreeMap<>();
     private final long[] roundLimits;
@@ -386,7 +388,7 @@ final class ScriptedCluster {
                     message = new UnitMessage(
                             List.of(), new Unit(header, pipelinedPayloads.getOrDefault(peerIndex, Bytes.EMPTY)));
                 } else if (message instanceof StagedPayload staged) {
-                    stagedPayloads.put(verified.getPayload().digest().word0(), staged.payload());
+                    stagedPayloads.put(PayloadKey.truncateDigest(verified.getPayload().digest()), staged.payload());
                 } else if (message instanceof StagedUnit staged) {
                     Bytes payload = stagedPayloads.get(staged.key().digestPrefix());
                     message = new UnitMessage(

@@ -1,0 +1,76 @@
+package org.nauset.consensus.acknowledgement;
+
+import org.nauset.consensus.context.CoreContext;
+import java.util.List;
+import java.util.function.Predicate;
+import org.nauset.consensus.dag.UnitGraph;
+
+/** Selects the unconfirmed units that get an exception, by how long no round has had a linkable quorum. */
+final class StallTimer {
+    /** Of two units with one payload, each honest validator links the one that it admits first, and so can need the other. */
+    private static final long REUSE_MILLIS = 100;
+
+    /** Longer than a slow host's round. Otherwise liars' unstaged units, which others must fetch, would keep the rounds that slow. */
+    private static final long NEEDED_VOTE_MILLIS = 700;
+
+    /** Liveness needs the vote for a unit that only another validator waits for. */
+    private static final long ANY_VOTE_MILLIS = 3000;
+
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    /** What happens to a unit. */
+    interface Listener {
+        boolean isReusing(UnitState state);
+
+        void releaseReusingUnit(UnitState state);
+
+        void startVote(UnitState state);
+
+        void startAllVotes();
+    }
+
+    private final CoreContext context;
+    private final UnitGraph graph;
+    private final LinkableUnits linkableUnits;
+    private final Listener listener;
+    private long quorumRound;
+    private long startMillis;
+    private long pollMillis;
+
+    StallTimer(CoreContext context, UnitGraph graph, LinkableUnits linkableUnits, Listener listener) {
+        this.context = context;
+        this.graph = graph;
+        this.linkableUnits = linkableUnits;
+        this.listener = listener;
+        startMillis = context.getNowMillis();
+        pollMillis = startMillis;
+    }
+
+    /** Returns when to call it again, absent other input. */
+    long runStep(boolean hasDeferredUnits) {
+        long nowMillis = context.getNowMillis();
+        if (linkableUnits.getQuorumRound() > quorumRound || !hasDeferredUnits) {
+            quorumRound = linkableUnits.getQuorumRound();
+            startMillis = nowMillis;
+            pollMillis = nowMillis + REUSE_MILLIS;
+        }
+        if (nowMillis >= pollMillis) {
+            pollMillis = nowMillis + POLL_INTERVAL_MILLIS;
+            findNeededUnits(listener::isReusing).forEach(listener::releaseReusingUnit);
+            if (nowMillis >= startMillis + ANY_VOTE_MILLIS) {
+                listener.startAllVotes();
+            } else if (nowMillis >= startMillis + NEEDED_VOTE_MILLIS) {
+                findNeededUnits(_ -> true).forEach(listener::startVote);
+            }
+        }
+        return hasDeferredUnits ? pollMillis : Long.MAX_VALUE;
+    }
+
+    /** The cheapest deferred units that filter accepts and that would complete the highest admitted quorum. */
+    private List<UnitState> findNeededUnits(Predicate<UnitState> filter) {
+        long round = graph.getQuorumRound();
+        return round <= Math.max(quorumRound, graph.getCertifiedHeight())
+                ? List.of()
+                : new QuorumSearch(context, linkableUnits, filter).findDeferredUnits(round, round);
+    }
+}

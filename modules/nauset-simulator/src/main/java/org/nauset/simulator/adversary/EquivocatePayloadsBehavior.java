@@ -1,5 +1,7 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.encoding.Digest;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;

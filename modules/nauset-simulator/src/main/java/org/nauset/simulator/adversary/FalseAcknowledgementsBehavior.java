@@ -1,5 +1,7 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.encoding.Digest;
+
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
@@ -55,6 +57,6 @@ record FalseAcknowledgementsBehavior(AdversaryContext context) implements Byzant
         PayloadKey key = vote.key();
         long round = key.round()
                 + (context.random().nextBoolean() ? 0 : context.random().nextInt(1, MAX_ROUNDS_AHEAD));
-        return new PayloadVotes.Vote(new PayloadKey(key.creator(), round, round), ALL_FLAGS);
+        return new PayloadVotes.Vote(new PayloadKey(key.creator(), round, new Digest(round, 0, 0, 0)), ALL_FLAGS);
     }
 }

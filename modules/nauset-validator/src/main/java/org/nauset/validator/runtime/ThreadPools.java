@@ -16,8 +16,16 @@ final class ThreadPools {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     /** Every block waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
-    private static final Set<String> BLOCK_POOL_NAMES =
-            Set.of("consensus", "peer", "handshake", "resolver", "critical", "signing", "store-write", "store-sync");
+    private static final Set<String> BLOCK_POOL_NAMES = Set.of(
+            "consensus",
+            "peer",
+            "handshake",
+            "resolver",
+            "critical",
+            "signing",
+            "verification",
+            "store-write",
+            "store-sync");
 
     /** The shorter a pool's tasks, the sooner it gets a processor. No round waits for a signature check. */
     private static final Map<String, TimeSlice> SLICES_BY_POOL = Map.of(
@@ -56,16 +64,12 @@ final class ThreadPools {
         task.run();
     }
 
-    /** validator.options maps the three low priorities to nice values. */
+    /** validator.options maps the two low priorities to nice values. */
     private static int getPriority(String poolName) {
         if (BLOCK_POOL_NAMES.contains(poolName)) {
             return Thread.NORM_PRIORITY;
         }
-        return switch (poolName) {
-            case "verification" -> Thread.MIN_PRIORITY + 2;
-            case "client" -> Thread.MIN_PRIORITY + 1;
-            default -> Thread.MIN_PRIORITY;
-        };
+        return poolName.equals("client") ? Thread.MIN_PRIORITY + 1 : Thread.MIN_PRIORITY;
     }
 
     /** The queue is unbounded, so the caller bounds its open tasks. Tasks submitted after a shutdown are discarded. */

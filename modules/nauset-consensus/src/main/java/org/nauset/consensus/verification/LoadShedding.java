@@ -1,7 +1,10 @@
 package org.nauset.consensus.verification;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.nauset.consensus.message.SheddingNotice;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.genesis.Committee;
@@ -10,13 +13,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides how much work a slow validator leaves to the others, because a quorum may have to wait for it. It is slow if its workers answer
- * late, which no peer can fake, and it also signs blocks after nearly all peers, which is false if all are equally busy. The {@link Level} rises
- * by one for each {@link #EVIDENCE_MILLIS} of that, and falls by one for each {@link #HOLD_MILLIS} without. See journal/load-shedding.md.
+ * late, which no peer can fake, and it also signs blocks after many peers' shares have arrived. Only the f / 3 slowest validators shed, so
+ * an overload of all cannot cascade. See journal/load-shedding.md.
  */
 public final class LoadShedding {
     private static final Logger LOGGER = LoggerFactory.getLogger(LoadShedding.class);
 
-    /** Each level includes the lower ones. */
+    /** Each level includes the lower ones. The level changes by one step, except that f / 3 slower peers reset it to NONE. */
     public enum Level {
         NONE,
         /** The validator attests nothing, so its peers assign its units to others. */
@@ -25,66 +28,68 @@ public final class LoadShedding {
         GATEWAYS
     }
 
-    private static final long EVIDENCE_MILLIS = 1000;
-
-    /** Shedding removes its own evidence, so each level is held for long against the time that it takes to detect the need again. */
-    private static final long HOLD_MILLIS = 30_000;
-
     /** A beacon takes 4 to 8 ms of one core. */
-    private static final double MIN_TASK_MILLIS = 15;
-
-    /** That threshold rises to this multiple with the number of peers that shed, which leaves the last slots to the slowest hosts. */
-    private static final double MAX_THRESHOLD_FACTOR = 6;
+    private static final double MIN_TASK_MILLIS = 12;
 
     /** A CPU quota stops the process during a minority of the tasks, which a median would miss. */
     private static final double AVERAGED_TASK_COUNT = 8;
 
-    /** One pause of the process must not raise the mean for long. */
-    private static final long MAX_TASK_MILLIS = 250;
+    /** Of the peers' shares, those that precede the own one. It is 0.1 on an average host, and below 0.5 on average by symmetry. */
+    private static final double MIN_EARLY_FRACTION = 0.35;
 
-    /** A peer that sends shares for this long after its last attestation sheds. It is below EVIDENCE_MILLIS, so gateways move only within the bound. */
-    private static final long ATTESTATION_TIMEOUT_MILLIS = 800;
+    /** Moving gateways costs more than moving checks, and may take them to a censor. */
+    private static final double MIN_GATEWAY_EARLY_FRACTION = 0.5;
 
-    /** A peer whose newest share is further below the own one counts as stopped. */
+    /** The time constant of that fraction. Gateways move only if it is still high this long after the checks have moved. */
+    private static final long AVERAGED_MILLIS = 1500;
+
+    /** One pause of the process must raise neither mean for long. */
+    private static final long MAX_SAMPLE_MILLIS = 250;
+
+    /** Shedding removes its own evidence, so each level is held for long against the time that it takes to detect the need again. */
+    private static final long HOLD_MILLIS = 30_000;
+
+    /** A validator must be this much slower than one that sheds to take its slot, so that equal ones do not alternate. */
+    private static final double DISPLACEMENT_FACTOR = 1.5;
+
+    private static final long NOTICE_INTERVAL_MILLIS = 500;
+    private static final long NOTICE_VALIDITY_MILLIS = 3000;
+
+    /** A peer whose newest share is further below the certified height counts as stopped. */
     private static final int MAX_LIVE_LAG_HEIGHTS = 8;
 
     private static final class Peer {
         long shareHeight = Long.MIN_VALUE;
-        long shareMillis;
-        long attestationMillis;
         /** The newest share arrived before this validator had signed its own. */
         boolean isShareEarly;
 
-        boolean isAttesting() {
-            return shareMillis <= attestationMillis + ATTESTATION_TIMEOUT_MILLIS;
-        }
+        long delayMicros;
+        long noticeEndMillis = Long.MIN_VALUE;
     }
 
     private final Clock clock;
-    private final int ownIndex;
-    private final int faultBound;
-    /** How many validators may shed. Beside f faulty ones, the others then check a fifth more each. */
+    private final Consumer<SheddingNotice> noticeSender;
+    /** Beside f faulty validators, the others then check a fifth more each. */
     private final int maxSheddingCount;
 
-    private final Peer[] peers;
+    private final List<Peer> peers;
     private double meanTaskMillis;
+    private double earlyFraction;
     private Level level = Level.NONE;
+    private long levelStartMillis;
     private long updateMillis;
-    private long evidenceMillis;
     private long holdEndMillis;
-    private long withinBoundMillis;
+    private long nextNoticeMillis = Long.MIN_VALUE;
+    /** The meanTaskMillis of when this validator was last slow. It decays, so that a validator which is slow now ranks higher. */
+    private double delayMillis;
 
-    public LoadShedding(Committee committee, int ownIndex, Clock clock) {
+    /** @param noticeSender broadcasts a notice soon */
+    public LoadShedding(Committee committee, Clock clock, Consumer<SheddingNotice> noticeSender) {
         this.clock = clock;
-        this.ownIndex = ownIndex;
-        faultBound = committee.getFaultBound();
-        maxSheddingCount = faultBound / 3;
+        this.noticeSender = noticeSender;
+        maxSheddingCount = committee.getFaultBound() / 3;
         updateMillis = clock.getMonotonicMillis();
-        peers = new Peer[committee.getValidatorCount()];
-        for (int index = 0; index < peers.length; index++) {
-            peers[index] = new Peer();
-            peers[index].attestationMillis = updateMillis;
-        }
+        peers = Stream.generate(Peer::new).limit(committee.getValidatorCount()).toList();
     }
 
     public boolean isShedding(Level work) {
@@ -106,7 +111,7 @@ public final class LoadShedding {
     }
 
     void recordTask(long durationMillis) {
-        meanTaskMillis += (Math.min(durationMillis, MAX_TASK_MILLIS) - meanTaskMillis) / AVERAGED_TASK_COUNT;
+        meanTaskMillis += (Math.min(durationMillis, MAX_SAMPLE_MILLIS) - meanTaskMillis) / AVERAGED_TASK_COUNT;
     }
 
     /**
@@ -115,69 +120,72 @@ public final class LoadShedding {
      * @param builtHeight the highest block that this validator has signed or downloaded
      */
     public void recordShare(int peerIndex, long height, long builtHeight) {
-        Peer peer = peers[peerIndex];
+        Peer peer = peers.get(peerIndex);
         if (height > peer.shareHeight) {
             peer.shareHeight = height;
-            peer.shareMillis = clock.getMonotonicMillis();
             peer.isShareEarly = height > builtHeight;
         }
     }
 
-    void recordAttestation(int peerIndex) {
-        peers[peerIndex].attestationMillis = clock.getMonotonicMillis();
+    void recordNotice(int peerIndex, SheddingNotice notice) {
+        Peer peer = peers.get(peerIndex);
+        peer.delayMicros = notice.delayMicros();
+        peer.noticeEndMillis = clock.getMonotonicMillis() + NOTICE_VALIDITY_MILLIS;
     }
 
     /** Call for each certified height. */
     public void updateLevel(long height) {
         long nowMillis = clock.getMonotonicMillis();
-        long elapsedMillis = Math.min(nowMillis - updateMillis, EVIDENCE_MILLIS / 2);
+        double elapsedMillis = (double) Math.min(nowMillis - updateMillis, MAX_SAMPLE_MILLIS);
         updateMillis = nowMillis;
-        int liveCount = 0;
-        int earlyCount = 0;
-        int attesterCount = 0;
-        for (Peer peer : peers) {
-            if (peer.shareHeight >= height - MAX_LIVE_LAG_HEIGHTS) {
-                liveCount++;
-                earlyCount += peer.isShareEarly ? 1 : 0;
-                attesterCount += peer.isAttesting() ? 1 : 0;
-            }
+        List<Peer> livePeers = peers.stream()
+                .filter(peer -> peer.shareHeight >= height - MAX_LIVE_LAG_HEIGHTS)
+                .toList();
+        // A validator that gets no shares follows by downloads, and is behind all of its peers.
+        double sample = livePeers.stream()
+                .mapToInt(peer -> peer.isShareEarly ? 1 : 0)
+                .average()
+                .orElse(1);
+        earlyFraction += (sample - earlyFraction) * elapsedMillis / AVERAGED_MILLIS;
+        boolean isSlow = meanTaskMillis > MIN_TASK_MILLIS && earlyFraction > MIN_EARLY_FRACTION;
+        delayMillis = Math.max(delayMillis * (1 - 2 * elapsedMillis / HOLD_MILLIS), isSlow ? meanTaskMillis : 0);
+        long delayMicros = Math.round(1000 * delayMillis);
+        double minPeerMicros = delayMicros / (level == Level.NONE ? DISPLACEMENT_FACTOR : 1);
+        // A silent liar cannot take a slot.
+        long slowerCount = livePeers.stream()
+                .filter(peer -> nowMillis < peer.noticeEndMillis && peer.delayMicros >= minPeerMicros)
+                .count();
+        Level newLevel = slowerCount < maxSheddingCount ? selectLevel(isSlow, nowMillis) : Level.NONE;
+        if (isSlow || newLevel != level) {
+            holdEndMillis = nowMillis + HOLD_MILLIS;
         }
-        int sheddingCount = countSheddingPeers(liveCount, attesterCount);
-        // Only the last few can begin at once, so they never add up to f, which would pass for faulty validators.
-        boolean isSlow = sheddingCount < maxSheddingCount
-                && liveCount - earlyCount < 2 * maxSheddingCount
-                && meanTaskMillis
-                        > MIN_TASK_MILLIS * (1 + (MAX_THRESHOLD_FACTOR - 1) * sheddingCount / maxSheddingCount);
-        evidenceMillis = isSlow ? evidenceMillis + elapsedMillis : Math.max(0, evidenceMillis - elapsedMillis);
-        withinBoundMillis = sheddingCount <= maxSheddingCount || level == Level.NONE ? nowMillis : withinBoundMillis;
-        // Validators that began at the same time can exceed the bound. Their different thresholds spread the next
-        // attempts.
-        if (evidenceMillis >= EVIDENCE_MILLIS + EVIDENCE_MILLIS * ownIndex / peers.length / 2) {
-            setLevel(level == Level.NONE ? Level.SIGNATURE_CHECKS : Level.GATEWAYS, sheddingCount);
-        } else if (nowMillis > withinBoundMillis + EVIDENCE_MILLIS) {
-            setLevel(Level.NONE, sheddingCount);
-        } else if (level != Level.NONE && nowMillis >= holdEndMillis) {
-            setLevel(level == Level.GATEWAYS ? Level.SIGNATURE_CHECKS : Level.NONE, sheddingCount);
-        }
-    }
-
-    /** Shedding alone cannot silence f validators, so that many are faulty, and must not use up the bound. */
-    private int countSheddingPeers(int liveCount, int attesterCount) {
-        int excessCount = peers.length - 1 - attesterCount - faultBound;
-        return excessCount >= 0 ? excessCount : liveCount - attesterCount;
-    }
-
-    private void setLevel(Level newLevel, int sheddingCount) {
         if (newLevel != level) {
             LOGGER.info(
-                    "load shedding changes from level={} to level={} at beaconTaskMillis={}, sheddingPeerCount={}",
+                    "load shedding changes from level={} to level={} at beaconTaskMillis={}, earlySharePercent={}, slowerPeerCount={}",
                     level,
                     newLevel,
                     Math.round(meanTaskMillis),
-                    sheddingCount);
+                    Math.round(100 * earlyFraction),
+                    slowerCount);
+            level = newLevel;
+            levelStartMillis = nowMillis;
         }
-        level = newLevel;
-        evidenceMillis = 0;
-        holdEndMillis = updateMillis + HOLD_MILLIS;
+        if (level != Level.NONE && nowMillis >= nextNoticeMillis) {
+            nextNoticeMillis = nowMillis + NOTICE_INTERVAL_MILLIS;
+            noticeSender.accept(new SheddingNotice(delayMicros));
+        }
+    }
+
+    private Level selectLevel(boolean isSlow, long nowMillis) {
+        if (!isSlow) {
+            Level lowerLevel = level == Level.GATEWAYS ? Level.SIGNATURE_CHECKS : Level.NONE;
+            return nowMillis < holdEndMillis ? level : lowerLevel;
+        }
+        if (level == Level.NONE) {
+            return Level.SIGNATURE_CHECKS;
+        }
+        return earlyFraction > MIN_GATEWAY_EARLY_FRACTION && nowMillis >= levelStartMillis + AVERAGED_MILLIS
+                ? Level.GATEWAYS
+                : level;
     }
 }

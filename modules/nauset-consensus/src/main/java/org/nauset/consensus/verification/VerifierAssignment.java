@@ -54,6 +54,11 @@ final class VerifierAssignment {
         }
     }
 
+    /** The validator is replaced at once, until it attests again. */
+    void recordInactivity(int validator) {
+        activeUntilMillis[validator] = Long.MIN_VALUE;
+    }
+
     /** The unit was ordered with too few attesters, which counts against its other verifiers. */
     void recordUnattestedUnit(UnitReference unit, BitSet attesters) {
         BitSet missingVerifiers = selectVerifiers(unit);

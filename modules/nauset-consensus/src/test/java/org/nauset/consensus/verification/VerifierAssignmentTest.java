@@ -52,6 +52,15 @@ class VerifierAssignmentTest {
         assertThat(collectVerifiers().stream()).hasSize(VALIDATOR_COUNT - 1).doesNotContain(0);
     }
 
+    @Test
+    void replacesAValidatorThatShedsLoadAtOnce() {
+        IntStream.range(0, VALIDATOR_COUNT).forEach(validator -> assignment.recordActivity(validator, 0));
+
+        assignment.recordInactivity(0);
+
+        assertThat(collectVerifiers().stream()).hasSize(VALIDATOR_COUNT - 1).doesNotContain(0);
+    }
+
     private BitSet collectVerifiers() {
         BitSet verifiers = new BitSet();
         IntStream.range(0, 100).forEach(index -> verifiers.or(assignment.selectVerifiers(createUnit(index))));

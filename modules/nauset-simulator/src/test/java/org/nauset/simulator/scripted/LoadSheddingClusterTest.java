@@ -140,7 +140,7 @@ class LoadSheddingClusterTest {
         assertThat(latencies.getMaxValue()).isLessThan(700_000);
     }
 
-    /** One validator may shed, and a second one that has begun at the same time. */
+    /** One validator may shed, and a second one until it has the notice of a slower one. */
     @Test
     void equallySlowValidatorsKeepAttesting() {
         ScriptedCluster cluster = startCluster(script -> script.timing = SLOW_TIMING);

@@ -1,8 +1,8 @@
 package org.nauset.consensus.acknowledgement;
 
-import org.nauset.consensus.context.CoreContext;
 import java.util.List;
 import java.util.function.Predicate;
+import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
 
 /** Selects the unconfirmed units that get an exception, by how long no round has had a linkable quorum. */

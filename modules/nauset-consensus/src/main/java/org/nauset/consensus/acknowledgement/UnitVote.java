@@ -1,15 +1,14 @@
 package org.nauset.consensus.acknowledgement;
 
-import org.nauset.consensus.staging.PayloadPacer;
-import org.nauset.consensus.ledger.Verdict;
-
 import java.util.List;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.staging.PacedPayload;
 import org.nauset.consensus.staging.PayloadCost;
+import org.nauset.consensus.staging.PayloadPacer;
 import org.nauset.consensus.staging.StagedPayloads;
 import org.nauset.consensus.staging.VoteSender;
 import org.nauset.consensus.staging.VoteTally;

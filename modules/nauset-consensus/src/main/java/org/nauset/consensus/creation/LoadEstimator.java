@@ -84,7 +84,8 @@ public final class LoadEstimator {
                 newPayloadBytes,
                 Math.round(loadFraction * settings.highLoad().mergeDelayMillis()),
                 (int) Math.min(stoppedCount, committee.getFaultBound()),
-                /* isUplinkFull= */ false);
+                /* isUplinkFull= */ false,
+                Long.MAX_VALUE);
         newEnvelopeCount = 0;
         newInstructionCount = 0;
         newPayloadBytes = 0;

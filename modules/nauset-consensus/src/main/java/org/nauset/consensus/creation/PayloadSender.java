@@ -1,10 +1,8 @@
 package org.nauset.consensus.creation;
 
-import org.nauset.protocol.control.ControlRecord;
-import org.jspecify.annotations.Nullable;
-
 import java.util.function.Supplier;
-import org.nauset.consensus.port.EnvelopeQueue;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.unit.Unit;
 
 /** Decides which own unit gets which envelopes, and broadcasts units and payloads. The epoch's protocol version selects the subclass. */

@@ -102,7 +102,8 @@ public final class PayloadStager extends PayloadSender {
     private long takenMillis;
     private long takeIntervalMillis;
 
-    public PayloadStager(CoreContext context, PayloadPipeline.Uplink uplink, EnvelopeQueue queue, StagedPayloads payloads) {
+    public PayloadStager(
+            CoreContext context, PayloadPipeline.Uplink uplink, EnvelopeQueue queue, StagedPayloads payloads) {
         this.queue = queue;
         this.context = context;
         this.uplink = uplink;
@@ -240,7 +241,8 @@ public final class PayloadStager extends PayloadSender {
         takeIntervalMillis = context.getNowMillis() - takenMillis;
         takenMillis = context.getNowMillis();
         if (!content.isEmpty()) {
-            Bytes payload = UnitPayload.encode(context.cluster().getCommittee(), 0, 0, content.record(), content.frames());
+            Bytes payload =
+                    UnitPayload.encode(context.cluster().getCommittee(), 0, 0, content.record(), content.frames());
             PayloadCost cost = new PayloadCost(
                     payload.getLength(),
                     content.frames().size(),
@@ -249,6 +251,10 @@ public final class PayloadStager extends PayloadSender {
                             .sum());
             boolean isSentAhead = !payloads.getLimits().isSmall(cost)
                     && context.ports().parentOverride().stagesPayloads();
+            if (!isSentAhead) {
+                // It measures no confirmation, so the delay of an earlier payload would keep the line long.
+                delayUnitCount = Math.min(delayUnitCount, INITIAL_DELAY_UNIT_COUNT);
+            }
             stagedContents.add(new Staged(content, round, unitCount, cost, isSentAhead ? payload : null));
         }
     }

@@ -1,9 +1,8 @@
 package org.nauset.consensus.creation;
 
-import org.nauset.protocol.control.ControlRecord;
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.ProtocolParameters;
@@ -16,7 +15,11 @@ import org.nauset.protocol.unit.UnitPayloadBuilder;
  * @param frameIndexes for each of those envelopes, the index of the frame that holds it
  * @param frames the merged envelopes
  */
-record UnitContent(List<Envelope> envelopes, List<Integer> frameIndexes, List<Bytes> frames, @Nullable ControlRecord record) {
+record UnitContent(
+        List<Envelope> envelopes,
+        List<Integer> frameIndexes,
+        List<Bytes> frames,
+        @Nullable ControlRecord record) {
     static final UnitContent EMPTY = new UnitContent(List.of(), List.of(), List.of(), null);
 
     static UnitContent createForRecord(ControlRecord record) {

@@ -17,7 +17,10 @@ final class PeerReports {
     /** Jitter makes the estimate from small units far too low for large ones. */
     private static final double MAX_EXTRAPOLATION_FACTOR = 8;
     /** No cluster runs on less. A lower estimate comes from a changed route or a suspended host, and would forward single envelopes. */
-    private static final long MIN_BYTES_PER_SECOND = 250_000;
+    static final long MIN_BYTES_PER_SECOND = 250_000;
+
+    /** The middle third of the reports spans twice what its first half does. The rest is a margin for the resolution of 1 ms. */
+    private static final double MAX_MEDIAN_STEP_FACTOR = 3;
 
     /** The peak is the highest estimate of the last two such periods. */
     private static final long PEAK_PERIOD_MILLIS = 10_000;
@@ -33,6 +36,8 @@ final class PeerReports {
     private long previousPeakBytesPerSecond;
     private double spreadSecondsPerByte;
     private long drainMillis;
+    private long commonDrainMillis;
+    private long medianBytesPerSecond;
     private long maxAllowanceBytesPerSecond;
 
     /** @param configuredBytesPerSecond replaces the estimate, unless it is 0 */
@@ -65,12 +70,20 @@ final class PeerReports {
         int lowRank = (reportCount + 1) / 3;
         int highRank = reportCount - 1 - reportCount / 3;
         if (reportCount >= 2 * faultBound) {
+            medianBytesPerSecond = rates[(lowRank + highRank) / 2];
+            double earlySecondsPerByte = 1.0 / Math.max(1, rates[highRank]);
+            // With f liars, lowRank is the slowest honest recipient, so the median limits what that can add.
+            double thirdSecondsPerByte = Math.min(
+                    1.0 / Math.max(1, rates[lowRank]) - earlySecondsPerByte,
+                    MAX_MEDIAN_STEP_FACTOR * (1.0 / Math.max(1, medianBytesPerSecond) - earlySecondsPerByte));
             // If the uplink serves the peers in turn, the last third waits as much longer as the middle third does.
-            double secondsPerByte = 2.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]);
-            estimatedBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, (long) (1 / secondsPerByte));
-            drainMillis = sortValues(ForwardingAllowance::drainMillis)[reportCount - 1 - lowRank];
+            estimatedBytesPerSecond =
+                    Math.max(MIN_BYTES_PER_SECOND, (long) (1 / (earlySecondsPerByte + 2 * thirdSecondsPerByte)));
+            long[] drains = sortValues(ForwardingAllowance::drainMillis);
+            drainMillis = drains[reportCount - 1 - lowRank];
+            commonDrainMillis = drains[reportCount - 1 - highRank];
             updatePeak(nowMillis);
-            spreadSecondsPerByte = 3 * (1.0 / Math.max(1, rates[lowRank]) - 1.0 / Math.max(1, rates[highRank]));
+            spreadSecondsPerByte = 3 * thirdSecondsPerByte;
         }
         maxAllowanceBytesPerSecond = reportCount == 0 ? 0 : sortValues(ForwardingAllowance::bytesPerSecond)[highRank];
     }
@@ -78,6 +91,27 @@ final class PeerReports {
     /** 0 before the first estimate. */
     long getUplinkBytesPerSecond() {
         return configuredBytesPerSecond > 0 ? configuredBytesPerSecond : estimatedBytesPerSecond;
+    }
+
+    /** The highest recent estimate; 0 before the first one. */
+    long getPeakBytesPerSecond() {
+        return isUplinkConfigured()
+                ? configuredBytesPerSecond
+                : Math.max(peakBytesPerSecond, previousPeakBytesPerSecond);
+    }
+
+    /** As the median peer measures it: the uplink's rate if all copies share it, and twice that if they leave in turn. */
+    long getMedianBytesPerSecond() {
+        return isUplinkConfigured() ? configuredBytesPerSecond : medianBytesPerSecond;
+    }
+
+    /** Two thirds of the peers have measured at least this drain time. */
+    long getCommonDrainMillis() {
+        return commonDrainMillis;
+    }
+
+    boolean isUplinkConfigured() {
+        return configuredBytesPerSecond > 0;
     }
 
     /** False if the uplink may be much wider than {@link #getUplinkBytesPerSecond}. */
@@ -90,9 +124,7 @@ final class PeerReports {
      * pacing by the present estimate would multiply each stall.
      */
     double computeTransmissionMillis(long sizeBytes) {
-        long bytesPerSecond = configuredBytesPerSecond > 0
-                ? configuredBytesPerSecond
-                : Math.max(peakBytesPerSecond, previousPeakBytesPerSecond);
+        long bytesPerSecond = getPeakBytesPerSecond();
         return bytesPerSecond == 0 ? 0 : 1000.0 * sizeBytes / bytesPerSecond;
     }
 

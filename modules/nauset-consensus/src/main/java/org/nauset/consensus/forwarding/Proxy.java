@@ -13,8 +13,8 @@ final class Proxy {
     /** One timeout is forgotten per such time without a suspension. */
     private static final long TIMEOUT_LIFETIME_MILLIS = 120_000;
 
-    /** The unused allowance of this time is kept, which covers a slow round. */
-    private static final long MAX_BURST_MILLIS = 200;
+    /** The unused allowance of this time is kept, besides that of the last round. */
+    private static final long MAX_BURST_MILLIS = 150;
 
     final int peer;
 
@@ -34,8 +34,8 @@ final class Proxy {
     }
 
     void addAllowance(long bytesPerSecond, long elapsedMillis) {
-        availableBytes = Math.min(
-                availableBytes + bytesPerSecond / 1000.0 * elapsedMillis, bytesPerSecond / 1000.0 * MAX_BURST_MILLIS);
+        double bytesPerMilli = bytesPerSecond / 1000.0;
+        availableBytes = Math.min(availableBytes, bytesPerMilli * MAX_BURST_MILLIS) + bytesPerMilli * elapsedMillis;
     }
 
     double getAvailableBytes() {
@@ -53,6 +53,15 @@ final class Proxy {
     boolean canTakeBatch(long nowMillis) {
         boolean isOnProbation = provenMillis < timeoutMillis;
         return availableBytes > 0 && !isSuspended(nowMillis) && !(isOnProbation && openBatchCount > 0);
+    }
+
+    /**
+     * A proxy gets a run only if none of a lower rank has allowance left. The rank is 0 if its batches have become final, or if it has
+     * none yet; 1 while its first ones are open; and higher after each timeout.
+     */
+    int computeRank(long nowMillis) {
+        int recentCount = countRecentTimeouts(nowMillis);
+        return recentCount > 0 ? 1 + recentCount : provenMillis == Long.MIN_VALUE && openBatchCount > 0 ? 1 : 0;
     }
 
     /** True if a batch that was sent at sentMillis or later has become final. */
@@ -82,11 +91,16 @@ final class Proxy {
         if (hasFailedSince(sentMillis)) {
             return;
         }
-        if (timeoutCount > 0) {
-            timeoutCount -= Math.clamp((nowMillis - suspensionEndMillis) / TIMEOUT_LIFETIME_MILLIS, 0, timeoutCount);
-        }
+        timeoutCount = countRecentTimeouts(nowMillis);
         timeoutMillis = nowMillis;
         suspensionEndMillis = nowMillis + (MIN_SUSPENSION_MILLIS << (2 * timeoutCount));
         timeoutCount = Math.min(MAX_TIMEOUT_COUNT, timeoutCount + 1);
+    }
+
+    private int countRecentTimeouts(long nowMillis) {
+        return timeoutCount == 0
+                ? 0
+                : timeoutCount
+                        - Math.clamp((nowMillis - suspensionEndMillis) / TIMEOUT_LIFETIME_MILLIS, 0, timeoutCount);
     }
 }

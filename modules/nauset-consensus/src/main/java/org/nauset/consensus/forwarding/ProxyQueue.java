@@ -37,17 +37,15 @@ final class ProxyQueue {
     /** Applies while this validator creates few units or none. */
     private static final long LIFETIME_MILLIS = 5000;
 
-    /** The spare uplink of this time is kept for a burst. It exceeds the burst of a {@link Proxy}. */
-    private static final long MAX_BURST_MILLIS = 300;
-
-    /** Senders act on allowances of about this age, so a burst of own envelopes does not revoke them at once. */
-    private static final double GRANT_DECAY_MILLIS = 1000;
+    /** The spare uplink of this time is kept, besides that of the last round. It exceeds the burst of a {@link Proxy}. */
+    private static final long MAX_BURST_MILLIS = 250;
 
     private record Item(Envelope envelope, long receivedMillis, long unitIndex, DeadlineDeferral deferral) {}
 
     private static final class Sender {
         final Deque<Item> items = new ArrayDeque<>();
         final RateMeter usage;
+        final AllowanceMeter allowance;
 
         /** Both include the envelopes whose signatures are being checked. */
         int envelopeCount;
@@ -55,7 +53,8 @@ final class ProxyQueue {
         int sizeBytes;
         boolean isForger;
 
-        Sender(long nowMillis) {
+        Sender(int toleranceBytes, long nowMillis) {
+            allowance = new AllowanceMeter(toleranceBytes, nowMillis);
             usage = new RateMeter(nowMillis);
         }
 
@@ -90,7 +89,7 @@ final class ProxyQueue {
         this.context = context;
         this.registry = registry;
         parameters = context.cluster().getParameters();
-        senders = Stream.generate(() -> new Sender(context.getNowMillis()))
+        senders = Stream.generate(() -> new Sender(2 * parameters.maxEnvelopeBytes(), context.getNowMillis()))
                 .limit(context.getValidatorCount())
                 .toList();
     }
@@ -116,11 +115,19 @@ final class ProxyQueue {
     /** A unit with an invalid signature would prove this validator a forger, so workers check each one first. */
     void receiveEnvelopes(int peer, List<Envelope> envelopes) {
         Sender sender = senders.get(peer);
+        List<Envelope> candidates = envelopes.stream()
+                .filter(envelope -> registry.isExecutable(envelope) && !registry.isObsolete(envelope))
+                .toList();
+        long batchBytes =
+                candidates.stream().mapToLong(UnitPayload::getFramedBytes).sum();
+        if (!sender.allowance.tryChargeBatch(batchBytes, context.getNowMillis())) {
+            return;
+        }
         List<Envelope> accepted = new ArrayList<>();
-        for (Envelope envelope : envelopes) {
+        for (Envelope envelope : candidates) {
             boolean hasSpace = sender.envelopeCount < 2 * getMaxEnvelopeCount(parameters)
                     && sender.sizeBytes < parameters.maxUnitBytes();
-            if (hasSpace && !sender.isForger && registry.isExecutable(envelope) && !registry.isObsolete(envelope)) {
+            if (hasSpace && !sender.isForger) {
                 sender.addUsage(envelope, 1);
                 // The envelope is a slice of the message, all of which it would keep reachable.
                 accepted.add(Envelope.decode(Bytes.wrap(envelope.getEncoded().toByteArray())));
@@ -146,11 +153,10 @@ final class ProxyQueue {
         unitIndex++;
         double maxUnitsPerSecond = Math.min(MAX_UNITS_PER_SECOND, unitsPerSecond / BYTES_DIVISOR);
         spareBytesPerSecond = Math.clamp(uplinkBytesPerSecond, 0, maxUnitsPerSecond * parameters.maxUnitBytes());
-        grantedBytesPerSecond = Math.max(
-                spareBytesPerSecond, grantedBytesPerSecond * StrictMath.exp(-elapsedMillis / GRANT_DECAY_MILLIS));
-        availableBytes = Math.min(
-                availableBytes + grantedBytesPerSecond / 1000 * elapsedMillis,
-                grantedBytesPerSecond / 1000 * MAX_BURST_MILLIS);
+        grantedBytesPerSecond =
+                Math.max(spareBytesPerSecond, AllowanceMeter.decayGrant(grantedBytesPerSecond, elapsedMillis));
+        double bytesPerMilli = grantedBytesPerSecond / 1000;
+        availableBytes = Math.min(availableBytes, bytesPerMilli * MAX_BURST_MILLIS) + bytesPerMilli * elapsedMillis;
         senders.forEach(sender -> sender.usage.recordAmount(0, context.getNowMillis()));
         removeExpiredItems();
     }
@@ -164,8 +170,15 @@ final class ProxyQueue {
         });
     }
 
+    /** Returns the bytes per second that peer may forward from now on. */
+    long grantAllowance(int peer, boolean isEligible) {
+        long bytesPerSecond = isEligible ? computeAllowance(peer) : 0;
+        senders.get(peer).allowance.recordGrant(bytesPerSecond, context.getNowMillis());
+        return bytesPerSecond;
+    }
+
     /** What the other senders leave of the spare uplink, if each of them gets its usage up to an equal share. */
-    long computeAllowance(int peer) {
+    private long computeAllowance(int peer) {
         if (senders.get(peer).isForger) {
             return 0;
         }

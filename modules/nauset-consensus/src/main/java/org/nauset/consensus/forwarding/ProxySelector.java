@@ -31,6 +31,13 @@ final class ProxySelector {
         proxies.forEach(proxy -> proxy.addAllowance(allowances.applyAsLong(proxy.peer), elapsedMillis));
     }
 
+    double sumAvailableBytes(long nowMillis) {
+        return proxies.stream()
+                .filter(proxy -> proxy.canTakeBatch(nowMillis))
+                .mapToDouble(Proxy::getAvailableBytes)
+                .sum();
+    }
+
     /** Assigns runs in their order until they add up to excessBytes. A run that no proxy can take stays in the own unit. */
     List<Batch> assignRuns(List<Run> runs, double excessBytes, long nowMillis) {
         Map<Proxy, Batch> batches = new LinkedHashMap<>();
@@ -58,12 +65,12 @@ final class ProxySelector {
                 proxies.stream().filter(proxy -> proxy.isSuspended(nowMillis)).count();
     }
 
-    /** The proxy with the most unused allowance, which evens out the units' sizes. */
+    /** Of the proxies of the lowest rank, the one with the most unused allowance, which evens out the units' sizes. */
     private @Nullable Proxy selectProxy(Run run, Map<Proxy, Batch> batches, long nowMillis) {
         Proxy best = null;
         for (int offset = 0; offset < proxies.size(); offset++) {
             Proxy proxy = proxies.get((nextIndex + offset) % proxies.size());
-            if ((best == null || proxy.getAvailableBytes() > best.getAvailableBytes())
+            if ((best == null || isPreferred(proxy, best, nowMillis))
                     && proxy.canTakeBatch(nowMillis)
                     && (run.previousAttempt == null || proxy.isProvenSince(run.previousAttempt.sentMillis()))
                     && hasSpace(batches.get(proxy), run)) {
@@ -71,6 +78,11 @@ final class ProxySelector {
             }
         }
         return best;
+    }
+
+    private static boolean isPreferred(Proxy proxy, Proxy other, long nowMillis) {
+        int rankDifference = proxy.computeRank(nowMillis) - other.computeRank(nowMillis);
+        return rankDifference == 0 ? proxy.getAvailableBytes() > other.getAvailableBytes() : rankDifference < 0;
     }
 
     private boolean hasSpace(@Nullable Batch batch, Run run) {

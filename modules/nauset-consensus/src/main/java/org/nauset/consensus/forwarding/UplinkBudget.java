@@ -8,6 +8,12 @@ final class UplinkBudget {
     /** A proxy fills its uplink up to this part, so that q proxies can carry what n validators carry at OWN_FRACTION. */
     private static final double PROXY_FRACTION = 0.7;
 
+    /** What no proxy takes may use this part. More would only lengthen a queue in front of own units, votes and forwarded batches. */
+    private static final double MAX_OWN_FRACTION = 0.8;
+
+    /** The unused part of this time is kept, besides that of the last round. */
+    private static final long MAX_BURST_MILLIS = 100;
+
     /**
      * A validator keeps at least this multiple of the mean load, because forwarding cannot relieve a whole cluster. It is about n / q,
      * so f empty creators do not make an average one forward.
@@ -16,7 +22,7 @@ final class UplinkBudget {
 
     /**
      * A slower round gives a unit no more of the uplink. With exactly q validators each round waits for the largest unit, so a budget
-     * that grew with the rounds would keep them slow.
+     * that grew with the rounds would keep them slow. No round waits for a staged payload, so this does not apply to it.
      */
     private static final double MAX_ROUND_MILLIS = 60;
 
@@ -30,6 +36,7 @@ final class UplinkBudget {
 
     private final PeerReports reports;
     private final int maxUnitBytes;
+    private final double maxRoundMillis;
 
     /** What own units would hold without forwarding. */
     private final RateMeter offered;
@@ -39,7 +46,11 @@ final class UplinkBudget {
     private final RateMeter units;
     private int recipientCount = 1;
 
-    UplinkBudget(PeerReports reports, int maxUnitBytes, long nowMillis) {
+    /** Negative after a list that was larger than the rest. */
+    private double availableOwnBytes;
+
+    UplinkBudget(PeerReports reports, int maxUnitBytes, boolean hasStagedPayloads, long nowMillis) {
+        maxRoundMillis = hasStagedPayloads ? Double.POSITIVE_INFINITY : MAX_ROUND_MILLIS;
         this.maxUnitBytes = maxUnitBytes;
         this.reports = reports;
         offered = new RateMeter(nowMillis);
@@ -60,12 +71,27 @@ final class UplinkBudget {
     /** Returns how many of the next unit's offeredBytes should be forwarded; 0 or less for none. */
     double recordOfferedBytes(int offeredBytes, long elapsedMillis, long nowMillis) {
         offered.recordAmount(offeredBytes, nowMillis);
-        double uplinkFraction = OWN_FRACTION * Math.min(1, MAX_ROUND_MILLIS / (double) elapsedMillis);
+        double uplinkFraction = OWN_FRACTION * Math.min(1, maxRoundMillis / (double) elapsedMillis);
         double maxRate = Math.max(computeMinOwnRate(), computeUnitRate(uplinkFraction));
         double maxBytes = maxRate / 1000 * elapsedMillis;
         boolean isExcessive = offered.getRate() > maxRate || offeredBytes > BURST_FACTOR * maxBytes;
         boolean hasClusterSpace = cluster.getRate() / (recipientCount + 1) < computeFillRate(MAX_MEAN_FILL_FRACTION);
         return reports.isUplinkKnown() && isExcessive && hasClusterSpace ? offeredBytes - maxBytes : 0;
+    }
+
+    /** Call once per unit. Returns how many bytes a saturated uplink can take into own units now. */
+    double refillOwnBytes(long elapsedMillis) {
+        double peakRate = (double) Math.max(PeerReports.MIN_BYTES_PER_SECOND, reports.getPeakBytesPerSecond());
+        double uplinkRate = MAX_OWN_FRACTION * peakRate - forwarded.getRate();
+        double bytesPerMilli = Math.max(computeMinOwnRate(), uplinkRate / recipientCount) / 1000;
+        availableOwnBytes =
+                Math.min(availableOwnBytes, bytesPerMilli * MAX_BURST_MILLIS) + bytesPerMilli * (double) elapsedMillis;
+        return Math.max(0, availableOwnBytes);
+    }
+
+    /** Call only while the uplink is saturated. */
+    void recordKeptBytes(int sizeBytes) {
+        availableOwnBytes = Math.max(-maxUnitBytes, availableOwnBytes - sizeBytes);
     }
 
     void recordForwardedBytes(int sizeBytes, long nowMillis) {
@@ -74,6 +100,11 @@ final class UplinkBudget {
 
     boolean isUplinkFull() {
         return reports.isUplinkKnown() && offered.getRate() > computeUnitRate(OWN_FRACTION);
+    }
+
+    /** What the uplink would send without forwarding. */
+    double computeOfferedUplinkRate() {
+        return offered.getRate() * recipientCount;
     }
 
     /** True if the own load is high enough to need a current estimate. */

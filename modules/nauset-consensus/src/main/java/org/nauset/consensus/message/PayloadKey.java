@@ -1,9 +1,8 @@
 package org.nauset.consensus.message;
 
-import org.nauset.protocol.encoding.Digest;
-
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
+import org.nauset.protocol.encoding.Digest;
 
 /**
  * Names a staged payload, or in a vote for a unit, that unit.

@@ -1,8 +1,7 @@
 package org.nauset.consensus.staging;
 
-import org.nauset.consensus.ledger.Verdict;
-
 import java.util.List;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.protocol.envelope.Envelope;
 
 /** A staged payload, or that of an unconfirmed unit, for which the own vote waits in the {@link PayloadPacer}. */

@@ -136,7 +136,8 @@ final class PacingStage {
         Arrays.setAll(openCosts, creator -> accounts.get(creator).openCost);
         Arrays.sort(openCosts);
         // Stopped creators must not lower the median, and zeros complete a quorum, so that liars are a minority.
-        int count = Math.max(quorumSize, (int) Arrays.stream(openCosts).filter(cost -> cost > 0).count());
+        int count = Math.max(quorumSize, (int)
+                Arrays.stream(openCosts).filter(cost -> cost > 0).count());
         return Math.max(minWindowCost, MEDIAN_FACTOR * openCosts[openCosts.length - count + count / 2]);
     }
 

@@ -11,7 +11,6 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 
 /** Sends staged payloads on request, and units without the payloads that their recipients have. */

@@ -8,14 +8,11 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.SlotTable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.VerifiedPayload;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.consensus.port.CoreTracer;
-import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.UnitHeader;
-import org.nauset.protocol.unit.UnitPayload;
 
 /**
  * The staged payloads in memory, and their slots. A payload that has got a vote stays until its unit is certified or it expires, because a liar could

@@ -2,10 +2,10 @@ package org.nauset.consensus.staging;
 
 import java.util.BitSet;
 import java.util.Collections;
-import org.nauset.protocol.genesis.Committee;
-import org.nauset.protocol.encoding.Digest;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.PayloadKey;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.genesis.Committee;
 
 /** The votes for the payloads of one creator and round. At most one of those gets a quorum, so only each sender's latest vote is kept. */
 final class SlotVotes {
@@ -21,7 +21,8 @@ final class SlotVotes {
     SlotVotes(Committee committee) {
         this.committee = committee;
         tally = new VoteTally(committee);
-        digestPrefixes = Collections.nCopies(committee.getValidatorCount(), Digest.ZERO).toArray(Digest[]::new);
+        digestPrefixes =
+                Collections.nCopies(committee.getValidatorCount(), Digest.ZERO).toArray(Digest[]::new);
     }
 
     /** Returns true if this vote has selected its payload, which this validator must then confirm. */

@@ -1,7 +1,5 @@
 package org.nauset.consensus.staging;
 
-import org.nauset.consensus.ledger.Verdict;
-
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadRequest;
 import org.nauset.consensus.message.PayloadVotes;
@@ -150,8 +149,7 @@ public final class StagedPayloads {
         if (limits.isSmall(cost)) {
             return;
         }
-        PayloadKey key = new PayloadKey(
-                message.creator(), message.round(), payload.digest());
+        PayloadKey key = new PayloadKey(message.creator(), message.round(), payload.digest());
         fetcher.removeFetch(key, peer);
         if (isInRange(key.round(), MAX_PAYLOAD_ROUNDS_AHEAD)) {
             PayloadSlot slot = slots.getSlot(key.round(), key.creator());
@@ -288,8 +286,7 @@ public final class StagedPayloads {
 
     /** The windows of the f + 1 honest holders have bounded it. */
     private void storeSelectedPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
-        if (!slot.isClosed
-                && !slot.hasPayload(payload.digest())) {
+        if (!slot.isClosed && !slot.hasPayload(payload.digest())) {
             slots.storePayload(slot, payload, cost);
         }
     }
@@ -297,10 +294,7 @@ public final class StagedPayloads {
     private void offerPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
         int creator = slot.creator;
         boolean isLiar = context.ports().parentOverride().ignoresAcknowledgements();
-        if (isLiar
-                || !(slots.hasFullWindow(creator)
-                        || callbacks.isFaulty(creator)
-                        || isPenalized(creator))) {
+        if (isLiar || !(slots.hasFullWindow(creator) || callbacks.isFaulty(creator) || isPenalized(creator))) {
             droppedSizes[creator] = 0;
             slot.isReceived = true;
             slots.storePayload(slot, payload, cost);
@@ -356,9 +350,7 @@ public final class StagedPayloads {
     /** Without votes, only the header's sender is asked, so a false header costs no other peer anything. */
     private void awaitPayload(int peer, StagedUnit message, @Nullable PayloadSlot slot) {
         PayloadKey key = message.key();
-        BitSet sources = slot != null && !slot.isClosed && isSelected(key)
-                ? slot.votes.copyHolders()
-                : new BitSet();
+        BitSet sources = slot != null && !slot.isClosed && isSelected(key) ? slot.votes.copyHolders() : new BitSet();
         sources.set(peer);
         fetcher.addFetch(key, sources, 0);
         PayloadKey displacedKey = decoder.addHeader(peer, message);

@@ -3,6 +3,7 @@ package org.nauset.consensus.forwarding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.SampleValues;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitPayloadBuilder;
 
 class ProxyQueueTest implements Clock, TaskRunner, UnitAncestry {
@@ -73,6 +75,24 @@ class ProxyQueueTest implements Clock, TaskRunner, UnitAncestry {
         queue.removeExpiredItems();
 
         assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void senderAboveItsAllowanceGetsNoSignatureCheck() {
+        takeEnvelopes();
+        long allowanceBytesPerSecond = queue.grantAllowance(1, /* isEligible= */ true);
+        Envelope envelope = signEnvelope(0);
+        int countPerSecond = (int) (allowanceBytesPerSecond / UnitPayload.getFramedBytes(envelope));
+
+        for (int second = 0; second < 2; second++) {
+            nowMillis += 1000;
+            queue.receiveEnvelopes(1, Collections.nCopies(2 * countPerSecond, envelope));
+        }
+        assertThat(priorities).isEmpty();
+
+        nowMillis += 1000;
+        queue.receiveEnvelopes(1, Collections.nCopies(countPerSecond / 2, envelope));
+        assertThat(priorities).hasSize(1);
     }
 
     @Test

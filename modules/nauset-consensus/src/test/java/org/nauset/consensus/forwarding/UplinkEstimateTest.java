@@ -54,6 +54,14 @@ class UplinkEstimateTest {
     }
 
     @Test
+    void liarsAndOneSlowRecipientDoNotLowerTheEstimate() {
+        IntStream.range(0, PEER_COUNT)
+                .forEach(peer -> recordMeasurement(peer, peer <= FAULT_BOUND ? 500 : DRAIN_MILLIS, 600));
+
+        assertEstimateIsBetween(0.9, 1.1);
+    }
+
+    @Test
     void jitterIsNoEvidenceOfANarrowUplink() {
         IntStream.range(0, PEER_COUNT).forEach(peer -> recordMeasurement(peer, 5, 60));
 

@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.UplinkProbe;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.port.ForwardingStatus;
 import org.nauset.consensus.port.PeerNetwork;
@@ -86,6 +87,44 @@ class ForwardingTest {
     }
 
     @Test
+    void slowRecipientsCauseNoForwarding() {
+        ScriptedCluster cluster = createCluster(8 * UPLINK_BYTES_PER_SECOND, _ -> {});
+        cluster.runFor(2000);
+        cluster.delayDeliveries(delivery ->
+                delivery.message() instanceof UplinkProbe probe && probe.queuedBytes() > 0 && delivery.recipient() > 4
+                        ? 80
+                        : 0);
+
+        runLoad(cluster, 3000, List.of(0), /* isMeasured= */ true);
+
+        assertThat(proxyIndexes).isEmpty();
+    }
+
+    @Test
+    void droppedBatchRequeuesNoOtherEnvelope() {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
+        runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
+        List<Envelope> dropped = new ArrayList<>();
+        cluster.dropDeliveries(delivery -> {
+            if (delivery.recipient() == 1 && delivery.message() instanceof ForwardedEnvelopes batch) {
+                batch.frames().forEach(frame -> dropped.add(Envelope.decode(frame)));
+                return true;
+            }
+            return false;
+        });
+
+        runLoad(cluster, 1000, List.of(0), /* isMeasured= */ true);
+
+        assertLatency(cluster, 2000);
+        assertThat(Objects.requireNonNull(cluster.getValidator(0).findProcess())
+                        .getQueueStatistics()
+                        .requeuedCount())
+                .isBetween(
+                        1L,
+                        dropped.stream().mapToLong(Envelope::getPayloadCount).sum());
+    }
+
+    @Test
     void evenLoadCausesNoForwarding() {
         ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND / 2, _ -> {});
 
@@ -133,9 +172,7 @@ class ForwardingTest {
         assertThat(cluster.getStatus(0).forwarding().proxiedBytes()).isPositive();
     }
 
-    /** A known issue: the flood takes the proxies' capacity from the busy member. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void forwardedFloodDelaysNoBusyMember() {
         ScriptedCluster cluster =
                 createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, FaultAction.ABUSE_FORWARDING));

@@ -53,7 +53,7 @@ final class SubmissionQueueTest {
         queue.updateLoad(new ClusterLoad(199_000, 0, 0, 0));
         double budgetCost = (double) queue.getStatistics().unitBudgetCost();
 
-        queue.updateLoad(new ClusterLoad(0, 0, 0, 0, 1, false));
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 0, 1, false, Long.MAX_VALUE));
 
         assertThat(queue.getStatistics().unitBudgetCost() / budgetCost)
                 .isCloseTo(validatorCount / (validatorCount - 1.0), Offset.offset(0.01));

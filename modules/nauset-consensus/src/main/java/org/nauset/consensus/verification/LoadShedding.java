@@ -22,7 +22,7 @@ public final class LoadShedding {
     /** Each level includes the lower ones. The level changes by one step, except that f / 3 slower peers reset it to NONE. */
     public enum Level {
         NONE,
-        /** The validator attests nothing, so its peers assign its units to others. */
+        /** The validator checks no assigned unit, and its peers assign those to others. */
         SIGNATURE_CHECKS,
         /** It asks its gateways to use other validators. */
         GATEWAYS
@@ -133,8 +133,12 @@ public final class LoadShedding {
         peer.noticeEndMillis = clock.getMonotonicMillis() + NOTICE_VALIDITY_MILLIS;
     }
 
-    /** Call for each certified height. */
-    public void updateLevel(long height) {
+    /**
+     * Call for each certified height.
+     *
+     * @param isBacklogged true if unit creation pauses for the assigned checks, which delays a round without delaying a share
+     */
+    public void updateLevel(long height, boolean isBacklogged) {
         long nowMillis = clock.getMonotonicMillis();
         double elapsedMillis = (double) Math.min(nowMillis - updateMillis, MAX_SAMPLE_MILLIS);
         updateMillis = nowMillis;
@@ -147,7 +151,7 @@ public final class LoadShedding {
                 .average()
                 .orElse(1);
         earlyFraction += (sample - earlyFraction) * elapsedMillis / AVERAGED_MILLIS;
-        boolean isSlow = meanTaskMillis > MIN_TASK_MILLIS && earlyFraction > MIN_EARLY_FRACTION;
+        boolean isSlow = meanTaskMillis > MIN_TASK_MILLIS && (earlyFraction > MIN_EARLY_FRACTION || isBacklogged);
         delayMillis = Math.max(delayMillis * (1 - 2 * elapsedMillis / HOLD_MILLIS), isSlow ? meanTaskMillis : 0);
         long delayMicros = Math.round(1000 * delayMillis);
         double minPeerMicros = delayMicros / (level == Level.NONE ? DISPLACEMENT_FACTOR : 1);

@@ -14,6 +14,8 @@ final class VerifierAssignment {
     private static final int SPARE_VERIFIER_COUNT = 2;
     /** A validator that has attested nothing for this much longer than f + 1 others is assumed to verify nothing. */
     private static final long ATTESTER_TIMEOUT_MILLIS = 300;
+    /** Two intervals between the notices of a validator that sheds load. */
+    private static final long SHEDDING_MILLIS = 1000;
     /** Miss scores decay over this many heights. Validators that stop attesting exceed the limit after one or two. */
     private static final double MISS_DECAY_HEIGHTS = 32;
     /** Times n, the miss score that is always tolerated: about 2% of a validator's assignments. */
@@ -23,6 +25,7 @@ final class VerifierAssignment {
     private final int validatorCount;
     private final int faultBound;
     private final long[] activeUntilMillis;
+    private final long[] sheddingUntilMillis;
     private final double[] missScores;
     /** Those that have attested since firstRecentMillis. */
     private final BitSet recentAttesters = new BitSet();
@@ -39,6 +42,7 @@ final class VerifierAssignment {
         faultBound = committee.getFaultBound();
         activeUntilMillis = new long[validatorCount];
         Arrays.fill(activeUntilMillis, Long.MIN_VALUE);
+        sheddingUntilMillis = activeUntilMillis.clone();
         missScores = new double[validatorCount];
     }
 
@@ -54,9 +58,9 @@ final class VerifierAssignment {
         }
     }
 
-    /** The validator is replaced at once, until it attests again. */
-    void recordInactivity(int validator) {
-        activeUntilMillis[validator] = Long.MIN_VALUE;
+    /** The validator is replaced at once, although it still attests to what it has checked. */
+    void recordShedding(int validator, long nowMillis) {
+        sheddingUntilMillis[validator] = nowMillis + SHEDDING_MILLIS;
     }
 
     /** The unit was ordered with too few attesters, which counts against its other verifiers. */
@@ -92,7 +96,9 @@ final class VerifierAssignment {
         for (int offset = 0; offset < validatorCount && remainingCount > 0; offset++) {
             int index = (firstIndex + offset) % validatorCount;
             boolean isReliable = index == ownIndex
-                    || (activityMillis < activeUntilMillis[index] && missScores[index] <= maxMissScore);
+                    || (activityMillis < activeUntilMillis[index]
+                            && activityMillis >= sheddingUntilMillis[index]
+                            && missScores[index] <= maxMissScore);
             if (index != unit.creator() && isReliable) {
                 verifiers.set(index);
                 remainingCount--;

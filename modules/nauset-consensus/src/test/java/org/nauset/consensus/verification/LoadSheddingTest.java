@@ -23,6 +23,7 @@ class LoadSheddingTest implements Clock {
     private long nowMillis;
     private long height;
     private long taskMillis = 50;
+    private boolean isBacklogged;
     private IntPredicate sendsShares = _ -> true;
     private IntPredicate isEarly = _ -> true;
     private Map<Integer, Integer> delayMillisByPeer = Map.of();
@@ -59,6 +60,16 @@ class LoadSheddingTest implements Clock {
         isEarly = peer -> peer % 2 == 0;
 
         assertThat(runBlocks(2000)).isEqualTo(Level.SIGNATURE_CHECKS);
+    }
+
+    @Test
+    void backlogOfChecksShedsThemAtOnceButMovesNoGateway() {
+        isEarly = _ -> false;
+        runBlocks(1000);
+        isBacklogged = true;
+
+        assertThat(runBlocks(100)).isEqualTo(Level.SIGNATURE_CHECKS);
+        assertThat(runBlocks(5000)).isEqualTo(Level.SIGNATURE_CHECKS);
     }
 
     @Test
@@ -144,7 +155,7 @@ class LoadSheddingTest implements Clock {
             }
             delayMillisByPeer.forEach(
                     (peer, millis) -> shedding.recordNotice(peer, new SheddingNotice(1000L * millis)));
-            shedding.updateLevel(height);
+            shedding.updateLevel(height, isBacklogged);
         }
         if (shedding.isShedding(Level.GATEWAYS)) {
             return Level.GATEWAYS;

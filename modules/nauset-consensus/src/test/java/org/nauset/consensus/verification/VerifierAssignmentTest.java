@@ -53,12 +53,15 @@ class VerifierAssignmentTest {
     }
 
     @Test
-    void replacesAValidatorThatShedsLoadAtOnce() {
+    void replacesAValidatorThatShedsLoadAtOnceAndForOneSecond() {
         IntStream.range(0, VALIDATOR_COUNT).forEach(validator -> assignment.recordActivity(validator, 0));
 
-        assignment.recordInactivity(0);
+        assignment.recordShedding(0, 0);
+        assignment.recordActivity(0, 0);
 
         assertThat(collectVerifiers().stream()).hasSize(VALIDATOR_COUNT - 1).doesNotContain(0);
+        IntStream.range(0, VALIDATOR_COUNT).forEach(validator -> assignment.recordActivity(validator, 1000));
+        assertThat(collectVerifiers().cardinality()).isEqualTo(VALIDATOR_COUNT);
     }
 
     private BitSet collectVerifiers() {

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -18,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.Attestation;
+import org.nauset.consensus.message.SheddingNotice;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.version.ProtocolRules;
@@ -142,21 +141,19 @@ class LoadSheddingClusterTest {
 
     /** One validator may shed, and a second one until it has the notice of a slower one. */
     @Test
-    void equallySlowValidatorsKeepAttesting() {
+    void equallySlowValidatorsDoNotAllShed() {
         ScriptedCluster cluster = startCluster(script -> script.timing = SLOW_TIMING);
         cluster.runLoad(0, 600, HONEST_INDEXES);
-        Set<Integer> attesters = new HashSet<>();
+        List<Integer> senders = new ArrayList<>();
         cluster.observeDeliveries(delivery -> {
-            if (delivery.message() instanceof Attestation) {
-                attesters.add(delivery.sender());
+            if (delivery.message() instanceof SheddingNotice) {
+                senders.add(delivery.sender());
             }
         });
 
-        for (int sequence = 600; sequence < 1200; sequence += 200) {
-            attesters.clear();
-            cluster.runLoad(sequence, 200, HONEST_INDEXES);
-            assertThat(attesters).hasSizeGreaterThanOrEqualTo(8);
-        }
+        cluster.runLoad(600, 600, HONEST_INDEXES);
+
+        assertThat(senders).as("12 notices to 9 peers per validator").hasSizeLessThan(2 * 12 * 9);
     }
 
     @Test

@@ -15,6 +15,8 @@ const CALL_TIMEOUT_MILLIS = 10_000;
 const PROBE_INTERVAL_MILLIS = 5_000;
 const MIN_RECONNECT_DELAY_MILLIS = 250;
 const MAX_RECONNECT_DELAY_MILLIS = 8_000;
+/** Replaces a longer backoff while the client needs a link, for one validator at a time. */
+const URGENT_RECONNECT_DELAY_MILLIS = 800;
 
 export interface Link {
   readonly validatorIndex: number;
@@ -27,6 +29,8 @@ export interface LinkPolicy {
   getTargetCount(): number;
   /** The least time between two connection attempts. */
   getOpenIntervalMillis(): number;
+  /** Whether the client cannot proceed with its present links. */
+  needsLink(): boolean;
   handleOpenedLink(link: Link): void;
   /** So many validators have reported the error that it is true. */
   handleProvenError(error: ClientError): void;
@@ -45,7 +49,7 @@ interface Connection {
 export class LinkPool {
   private readonly claims = new Claims();
   private readonly connections = new Map<number, Connection>();
-  private readonly backoffs = new Map<number, { delayMillis: number; endMillis: number }>();
+  private readonly backoffs = new Map<number, { startMillis: number; delayMillis: number; endMillis: number }>();
   private lastOpenMillis = -Infinity;
   private lastError: Error | undefined;
 
@@ -92,7 +96,8 @@ export class LinkPool {
   /** Closes the link in favor of a validator that has none. */
   replaceLink(link: Link): void {
     const delayMillis = MAX_RECONNECT_DELAY_MILLIS;
-    this.backoffs.set(link.validatorIndex, { delayMillis, endMillis: this.cluster.clock.getMillis() + delayMillis });
+    const startMillis = this.cluster.clock.getMillis();
+    this.backoffs.set(link.validatorIndex, { startMillis, delayMillis, endMillis: startMillis + delayMillis });
     this.closeConnection(this.connections.get(link.validatorIndex)!);
   }
 
@@ -158,7 +163,22 @@ export class LinkPool {
     if (home !== undefined || activeCount >= this.policy.getTargetCount()) {
       return home;
     }
-    return this.cluster.selectRandom(withoutClaim.length > 0 ? withoutClaim : candidates);
+    return (
+      this.cluster.selectRandom(withoutClaim.length > 0 ? withoutClaim : candidates) ??
+      this.selectUrgentMember(nowMillis)
+    );
+  }
+
+  /** The validator with the oldest failure, although its backoff has not ended. One with a claim has answered, and keeps it. */
+  private selectUrgentMember(nowMillis: number): CommitteeMember | undefined {
+    if (nowMillis - this.lastOpenMillis < MAINTENANCE_INTERVAL_MILLIS || !this.policy.needsLink()) {
+      return undefined;
+    }
+    const getFailureMillis = ({ memberIndex }: CommitteeMember) => this.backoffs.get(memberIndex)!.startMillis;
+    return this.cluster.committee.members
+      .filter(({ memberIndex }) => !this.connections.has(memberIndex) && !this.claims.hasClaim(memberIndex))
+      .filter((member) => nowMillis - getFailureMillis(member) >= URGENT_RECONNECT_DELAY_MILLIS)
+      .sort((left, right) => getFailureMillis(left) - getFailureMillis(right))[0];
   }
 
   private async openConnection(member: CommitteeMember, startMillis: number): Promise<void> {
@@ -192,7 +212,11 @@ export class LinkPool {
     const delayMillis = previous
       ? Math.min(2 * previous.delayMillis, MAX_RECONNECT_DELAY_MILLIS)
       : MIN_RECONNECT_DELAY_MILLIS;
-    this.backoffs.set(memberIndex, { delayMillis, endMillis: nowMillis + this.cluster.addJitter(delayMillis) });
+    this.backoffs.set(memberIndex, {
+      startMillis: nowMillis,
+      delayMillis,
+      endMillis: nowMillis + this.cluster.addJitter(delayMillis),
+    });
     this.recordError(memberIndex, error);
     this.claims.removeOldClaims(this.cluster.committee, nowMillis);
     this.claims.recordError(memberIndex, error, nowMillis);

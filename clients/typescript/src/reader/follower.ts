@@ -99,6 +99,8 @@ export class Follower {
       {
         getTargetCount: () => computeFaultBound(cluster.committee.members.length) + 2,
         getOpenIntervalMillis: () => 0,
+        // Any f links may be liars'.
+        needsLink: () => this.pool.listLinks().length <= computeFaultBound(cluster.committee.members.length),
         handleOpenedLink: (link) => void this.pollHeads(link),
         handleProvenError: (error) => this.scope.abort(error),
       },

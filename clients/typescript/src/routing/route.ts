@@ -1,14 +1,15 @@
 /** One link's Submit stream, and its credit as docs/grpc-api.md defines it. */
-import { createScope } from "../clock.js";
+import { createScope, waitForDelay } from "../clock.js";
 import type { Cluster } from "../cluster/cluster.js";
 import type { Link, LinkPool } from "../cluster/link-pool.js";
 import type { Envelope } from "../gateway/outbox.js";
-import type { ApiError, SubmitResponse, SubmitStream } from "../transport/channel.js";
+import { type ApiError, type SubmitResponse, type SubmitStream, getApiErrorCode } from "../transport/channel.js";
 import { VerificationError } from "../wire/encoding.js";
 import { RateWindow } from "./rate-window.js";
 
 const GRANT_LIFETIME_MILLIS = 1_000;
 const STATEMENT_LIFETIME_MILLIS = 3_000;
+const STATUS_RETRY_MILLIS = 500;
 const MAX_BATCH_MILLIS = 500;
 const MIN_PAUSE_MILLIS = 250;
 const MAX_PAUSE_MILLIS = 1_000;
@@ -38,11 +39,12 @@ export class Route {
   batchMillis = 0;
   /** When credit was requested, until some is granted. */
   requestMillis: number | undefined;
+  /** False before the first status, and while the validator answers UNAVAILABLE. */
+  hasStatus = false;
   private stream: SubmitStream | undefined;
   private sentCost = 0;
   private limit = 0;
   private supply: Supply | undefined;
-  private hasStatus = false;
   private statusMillis = -Infinity;
   private isAwaitingStatus = false;
   /** The responses and results that requests still explain. */
@@ -67,13 +69,27 @@ export class Route {
     this.isAwaitingStatus = true;
     this.statusMillis = startMillis;
     void this.pool.callLink(this.link, async (signal) => {
-      const { initialCredit } = await this.link.channel.callUnary("GetGatewayStatus", {}, signal);
+      const status = await this.link.channel.callUnary("GetGatewayStatus", {}, signal).catch((error) => {
+        if (getApiErrorCode(error) !== "UNAVAILABLE") {
+          throw error;
+        }
+        this.pool.recordError(this.link.validatorIndex, error);
+      });
       const nowMillis = this.cluster.clock.getMillis();
-      this.roundTripMillis = nowMillis - startMillis;
       this.isAwaitingStatus = false;
+      if (status === undefined) {
+        // The validator is starting or catching up, when a further handshake would cost it most.
+        this.hasStatus = false;
+        waitForDelay(this.cluster.clock, this.cluster.addJitter(STATUS_RETRY_MILLIS), this.link.signal).then(
+          () => this.requestStatus(0),
+          () => {},
+        );
+        return;
+      }
+      this.roundTripMillis = nowMillis - startMillis;
       this.hasStatus = true;
       if (this.stream === undefined) {
-        this.limit = Number(initialCredit ?? Infinity);
+        this.limit = Number(status.initialCredit ?? Infinity);
         this.supply = this.limit > 0 ? "STANDING" : undefined;
         this.creditMillis = nowMillis;
       }

@@ -55,7 +55,8 @@ export class Router implements RouteListener {
   ) {
     const policy = {
       getTargetCount: () => this.computeLinkCount(),
-      getOpenIntervalMillis: () => this.computeOpenIntervalMillis(),
+      getOpenIntervalMillis: () => (this.needsLink() ? URGENT_OPEN_INTERVAL_MILLIS : OPEN_INTERVAL_MILLIS),
+      needsLink: () => this.needsLink(),
       handleOpenedLink: (link: Link) => this.addRoute(link),
       handleProvenError: (error: ClientError) => client.handleProvenError(error),
     };
@@ -111,7 +112,7 @@ export class Router implements RouteListener {
     return Math.min(this.selector.computeWarmLinkCount() + furtherCount, MAX_LINK_COUNT);
   }
 
-  private computeOpenIntervalMillis(): number {
+  private needsLink(): boolean {
     const nowMillis = this.cluster.clock.getMillis();
     const waitMillis = Math.max(
       this.sender.getBlockedMillis(nowMillis),
@@ -121,7 +122,7 @@ export class Router implements RouteListener {
     const hasRoute = this.selector
       .listReadyRoutes(nowMillis)
       .some((route) => !this.selector.isAvoided(route, nowMillis));
-    return hasRoute && !isBlocked ? OPEN_INTERVAL_MILLIS : URGENT_OPEN_INTERVAL_MILLIS;
+    return !hasRoute || isBlocked;
   }
 
   private addRoute(link: Link): void {
@@ -173,7 +174,7 @@ export class Router implements RouteListener {
     this.sender.sendEnvelopes(readyRoutes, nowMillis);
     const watchedLinks = this.receiptStreams.listLinks();
     const hasStream = [...this.selector.routes].some(
-      (route) => watchedLinks.includes(route.link) && !route.isLagging(nowMillis),
+      (route) => watchedLinks.includes(route.link) && route.hasStatus && !route.isLagging(nowMillis),
     );
     if (!hasStream && readyRoutes[0] !== undefined) {
       this.receiptStreams.watchLink(readyRoutes[0].link);

@@ -10,8 +10,6 @@ import { createCredentials, createGenesis, createPublication, deriveSecret } fro
 import { VirtualClock } from "./virtual-clock.js";
 
 const BLOCK_INTERVAL_MILLIS = 200;
-/** Each block costs real time for its signature. */
-const IDLE_BLOCK_INTERVAL_MILLIS = 4_000;
 
 export class FakeCluster {
   readonly clock = new VirtualClock();
@@ -23,13 +21,16 @@ export class FakeCluster {
   /** No block is made. */
   isPaused = false;
   maxBlockEntries = Infinity;
+  /** Each block costs real time for its signature. */
+  idleBlockIntervalMillis = 4_000;
   private lastBlockMillis = 0;
 
   constructor(
-    private readonly context: TestContext,
+    private readonly context: Pick<TestContext, "after">,
     validatorCount = 4,
     seed = 1,
     genesisOverrides: object = {},
+    blockIntervalMillis = BLOCK_INTERVAL_MILLIS,
   ) {
     this.ledger = new FakeLedger(createGenesis(validatorCount, genesisOverrides), this.gatewayCredentials);
     let drawCount = 0;
@@ -45,7 +46,7 @@ export class FakeCluster {
     this.addBlock();
     startInterval(
       this.clock,
-      BLOCK_INTERVAL_MILLIS,
+      blockIntervalMillis,
       createScope().signal,
       () => this.isPaused || this.orderQueuedContents(),
     );
@@ -128,7 +129,7 @@ export class FakeCluster {
     }
     if (
       this.ledger.countPendingEntries() > 0 ||
-      this.clock.getMillis() - this.lastBlockMillis >= IDLE_BLOCK_INTERVAL_MILLIS
+      this.clock.getMillis() - this.lastBlockMillis >= this.idleBlockIntervalMillis
     ) {
       this.addBlock();
     }

@@ -26,6 +26,10 @@ export class FakeCredit {
     this.grantors.forEach((grantCredit) => grantCredit());
   }
 
+  forgetRequests(): void {
+    this.grantors.clear();
+  }
+
   getInitialCredit(): string | undefined {
     const credit = this.supply === undefined ? Infinity : this.supply === "STANDING" ? STANDING_CREDIT : 0;
     this.reportedInitialCredit = credit;

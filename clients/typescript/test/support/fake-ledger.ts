@@ -1,6 +1,6 @@
 /** The order of a fake cluster, by the rules of docs/wire-format.md, with real signatures. It serves one gateway. */
 import assert from "node:assert/strict";
-import { createPublicKey, verify } from "node:crypto";
+import { type KeyObject, createPublicKey, verify } from "node:crypto";
 import { Notifier } from "../../src/clock.js";
 import { type Credentials, EntryKind, type Genesis } from "../../src/index.js";
 import { listParties } from "../../src/sealing/format.js";
@@ -20,7 +20,7 @@ import {
 import { type Committee, createGenesisCommittee } from "../../src/wire/epoch.js";
 import type { InboxChunk, InboxHeadProof } from "../../src/wire/inbox.js";
 import { computeRoot } from "../../src/wire/merkle.js";
-import { createEpochProof, derivePublicKey, signCheckpoint } from "./fixtures.js";
+import { createEpochProof, derivePublicKey, encodeHeader, signCheckpoint } from "./fixtures.js";
 
 export interface EntryContent {
   kind: EntryKind;
@@ -73,6 +73,8 @@ export class FakeLedger {
   readonly epochProofs: Buffer[] = [];
   readonly publications: Buffer[] = [];
   committee: Committee;
+  /** If false, envelopes are not verified, and checkpoints have neither a signature nor an inbox root. */
+  hasSignatures = true;
   private directory = KeyDirectory.EMPTY;
   private pendingEntries: FakeEntry[] = [];
   private readonly finalSequences = new Set<bigint>();
@@ -80,12 +82,15 @@ export class FakeLedger {
   private nextPosition = 0;
   private nextOrdinal = 0;
   private isRevoked = false;
+  private readonly gatewayKey: KeyObject;
 
   constructor(
     readonly genesis: Genesis,
     private readonly gateway: Credentials,
   ) {
     this.committee = createGenesisCommittee(genesis);
+    const x = derivePublicKey("gateway", gateway.memberIndex).toString("base64url");
+    this.gatewayKey = createPublicKey({ key: { kty: "OKP", crv: "Ed25519", x }, format: "jwk" });
   }
 
   /** Checks the signature. */
@@ -111,15 +116,15 @@ export class FakeLedger {
       );
       return { kind: kindAndFlag[0]!, sequence, payload, attributeItems };
     });
-    const x = derivePublicKey("gateway", this.gateway.memberIndex).toString("base64url");
-    const publicKey = createPublicKey({ key: { kty: "OKP", crv: "Ed25519", x }, format: "jwk" });
+    const signature = reader.readFixedBytes(64);
     assert.ok(
-      verify(
-        null,
-        createSignedMessage(this.genesis.clusterId, "envelope", clientId, link),
-        publicKey,
-        reader.readFixedBytes(64),
-      ),
+      !this.hasSignatures ||
+        verify(
+          null,
+          createSignedMessage(this.genesis.clusterId, "envelope", clientId, link),
+          this.gatewayKey,
+          signature,
+        ),
     );
     reader.checkEnd();
     assert.ok(contents.length >= 1 && contents.length <= 256);
@@ -199,16 +204,25 @@ export class FakeLedger {
     const entries = this.pendingEntries;
     this.pendingEntries = [];
     const endOrdinals = [...(this.blocks.at(-1)?.endOrdinals ?? [])];
-    const heads = this.committee.members.map(({ memberIndex }) => {
-      const leaves = entries
-        .filter((entry) => entry.attributes.recipients?.includes(memberIndex))
-        .map((entry) => computeHash("leaf", entry.leaf));
-      const endOrdinal = (endOrdinals[memberIndex] = (endOrdinals[memberIndex] ?? 0) + leaves.length);
-      const entriesDigest = leaves.length === 0 ? ZERO_DIGEST : computeHash("inbox-entries", ...leaves);
-      const digest = computeHash("inbox", encodeInteger(memberIndex, 2), encodeLong(BigInt(endOrdinal)), entriesDigest);
-      return { memberIndex, endOrdinal, entriesDigest, digest };
-    });
-    const headDigests = heads.map((head) => head.digest);
+    const { members } = this.committee;
+    const listInbox = (memberIndex: number) =>
+      entries.filter((entry) => entry.attributes.recipients?.includes(memberIndex));
+    for (const { memberIndex } of members) {
+      endOrdinals[memberIndex] = (endOrdinals[memberIndex] ?? 0) + listInbox(memberIndex).length;
+    }
+    const computeHeads = () =>
+      members.map(({ memberIndex }) => {
+        const leaves = listInbox(memberIndex).map((entry) => computeHash("leaf", entry.leaf));
+        const endOrdinal = endOrdinals[memberIndex]!;
+        const entriesDigest = leaves.length === 0 ? ZERO_DIGEST : computeHash("inbox-entries", ...leaves);
+        const digest = computeHash(
+          "inbox",
+          encodeInteger(memberIndex, 2),
+          encodeLong(BigInt(endOrdinal)),
+          entriesDigest,
+        );
+        return { memberIndex, endOrdinal, entriesDigest, digest };
+      });
     const fields = {
       height: this.blocks.length + 1,
       firstPosition: this.nextPosition - entries.length,
@@ -216,7 +230,6 @@ export class FakeLedger {
       payloadBytes: entries.reduce((sum, entry) => sum + entry.payload.length + entry.attributeItems.length, 0),
       entryRoot: computeRoot(entries.map((entry) => computeHash("leaf", entry.leaf))),
       timestampMillis: Math.floor(timestampMillis),
-      inboxRoot: computeRoot(headDigests),
       directoryDigest: this.directory.digest,
     };
     let checkpoint: Buffer | undefined;
@@ -225,11 +238,18 @@ export class FakeLedger {
       entries,
       endOrdinals,
       directoryVersion: this.directory.version,
-      getCheckpoint: () => (checkpoint ??= signCheckpoint(this.genesis, fields)),
+      getCheckpoint: () =>
+        (checkpoint ??= this.hasSignatures
+          ? signCheckpoint(this.genesis, {
+              ...fields,
+              inboxRoot: computeRoot(computeHeads().map((head) => head.digest)),
+            })
+          : Buffer.concat([encodeHeader(fields), Buffer.alloc(48)])),
       getHeadProof(memberIndex) {
+        const heads = computeHeads();
         const headIndex = heads.findIndex((head) => head.memberIndex === memberIndex);
         const { endOrdinal, entriesDigest } = heads[headIndex]!;
-        const merklePath = computePaths(headDigests)[headIndex]!;
+        const merklePath = computePaths(heads.map((head) => head.digest))[headIndex]!;
         return {
           checkpoint: block.getCheckpoint(),
           endOrdinal: `${endOrdinal}`,

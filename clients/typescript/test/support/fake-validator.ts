@@ -48,9 +48,12 @@ export class FakeValidator {
   /** Every instruction that has arrived, also a second time. */
   readonly receivedContents: EntryContent[] = [];
   readonly queuedContents: EntryContent[] = [];
+  /** Returns the time from an envelope's arrival until it is queued for a block. */
+  drawOrderingMillis: (() => number) | undefined;
   readonly connections = new Set<AbortController>();
   connectionAttemptCount = 0;
   readonly credit: FakeCredit;
+  private readonly deadConnections = new WeakSet<AbortController>();
 
   constructor(
     private readonly ledger: FakeLedger,
@@ -68,6 +71,12 @@ export class FakeValidator {
     this.ledger.notifier.notifyAll();
   }
 
+  /** Each connection stays open and silent, until the client's next packet resets it. */
+  losePower(): void {
+    this.credit.forgetRequests();
+    this.connections.forEach((connection) => this.deadConnections.add(connection));
+  }
+
   async openChannel(memberIndex: number, signal: AbortSignal): Promise<Channel> {
     this.connectionAttemptCount++;
     await this.waitForRoundTrip(signal);
@@ -77,7 +86,9 @@ export class FakeValidator {
     const connection = createScope();
     this.connections.add(connection);
     addAbortListener(connection.signal, () => this.connections.delete(connection));
+    const receivePacket = () => this.deadConnections.has(connection) && connection.abort(new Error("connection reset"));
     const joinSignal = (callSignal: AbortSignal) => {
+      receivePacket();
       const scope = createScope(callSignal);
       addAbortListener(
         scope.signal,
@@ -88,7 +99,7 @@ export class FakeValidator {
     return {
       callUnary: (name, request, callSignal) => this.answerCall(name, request, memberIndex, joinSignal(callSignal)),
       openStream: (name, request, callSignal) => this.streamReplies(name, request, memberIndex, joinSignal(callSignal)),
-      openSubmitStream: (callSignal) => this.openSubmitStream(joinSignal(callSignal)),
+      openSubmitStream: (callSignal) => this.openSubmitStream(joinSignal(callSignal), receivePacket),
       close: () => connection.abort(new Error("connection closed")),
     };
   }
@@ -254,7 +265,7 @@ export class FakeValidator {
     }
   }
 
-  private openSubmitStream(signal: AbortSignal): SubmitStream {
+  private openSubmitStream(signal: AbortSignal, receivePacket: () => void): SubmitStream {
     const responses: SubmitResponse[] = [];
     const notifier = new Notifier();
     const started = this.startCall("Submit", signal);
@@ -269,6 +280,7 @@ export class FakeValidator {
         contents.reduce((sum, { payload }) => sum + payload.length + 128, 0),
       );
       creditStream.checkRequest(request, costs);
+      receivePacket();
       await Promise.all([started, this.waitForRoundTrip(signal)]);
       const results = request.envelopes.flatMap((envelope, index) =>
         this.receiveEnvelope(envelope, envelopeContents[index]!),
@@ -307,7 +319,12 @@ export class FakeValidator {
       const error = { code, message: "", retryDelayMillis: 80 };
       return [{ error, firstSequence: `${contents[0]!.sequence}`, payloadCount: contents.length }];
     }
-    this.queuedContents.push(...(this.faults.isCensoring ? [] : contents));
+    const queueContents = () => this.queuedContents.push(...(this.faults.isCensoring ? [] : contents));
+    if (this.drawOrderingMillis === undefined) {
+      queueContents();
+    } else {
+      this.clock.startTimer(this.drawOrderingMillis(), queueContents);
+    }
     return [];
   }
 }

@@ -30,8 +30,14 @@ export function deriveSecret(name: string, index: number): Buffer {
   return computeHash(name, encodeInteger(index, 4));
 }
 
+const publicKeys = new Map<string, Uint8Array>();
+
 export function derivePublicKey(name: string, index: number): Buffer {
-  return Buffer.from(ed25519.getPublicKey(deriveSecret(name, index)));
+  const cacheKey = `${name} ${index}`;
+  if (!publicKeys.has(cacheKey)) {
+    publicKeys.set(cacheKey, ed25519.getPublicKey(deriveSecret(name, index)));
+  }
+  return Buffer.from(publicKeys.get(cacheKey)!);
 }
 
 export function formatKeyFile(secret: Buffer): string {
@@ -71,9 +77,9 @@ const ZERO_HEADER_FIELDS = {
   directoryDigest: ZERO_DIGEST,
 };
 
-export function signCheckpoint(genesis: Genesis, overrides: Partial<typeof ZERO_HEADER_FIELDS>): Buffer {
+export function encodeHeader(overrides: Partial<typeof ZERO_HEADER_FIELDS>): Buffer {
   const fields = { ...ZERO_HEADER_FIELDS, ...overrides };
-  const header = Buffer.concat([
+  return Buffer.concat([
     Buffer.from([0x84]),
     encodeLong(BigInt(fields.height)),
     ZERO_DIGEST,
@@ -87,6 +93,10 @@ export function signCheckpoint(genesis: Genesis, overrides: Partial<typeof ZERO_
     fields.inboxRoot,
     fields.directoryDigest,
   ]);
+}
+
+export function signCheckpoint(genesis: Genesis, overrides: Partial<typeof ZERO_HEADER_FIELDS>): Buffer {
+  const header = encodeHeader(overrides);
   const message = createSignedMessage(genesis.clusterId, "checkpoint", computeHash("block", header));
   const signature = bls.sign(bls.hash(message, "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"), CHECKPOINT_SECRET);
   return Buffer.concat([header, signature.toBytes()]);

@@ -335,3 +335,16 @@ test("refuses nothing while a validator that was late once is idle", { todo: AVO
   home.credit.setSupply("STANDING");
   assert.deepEqual(listStatuses(await offerLoad(cluster, gateway, 100, 4)), ["final"]);
 });
+
+for (const validatorCount of [4, 10]) {
+  test(`notices that validators have lost its open requests with their power, with validatorCount=${validatorCount}`, async (context) => {
+    const cluster = new FakeCluster(context, validatorCount);
+    cluster.validators.forEach(({ credit }) => credit.setSupply("SCARCE"));
+    const gateway = await cluster.openGateway();
+    cluster.clock.startTimer(2_500, () => {
+      cluster.validators.forEach((validator) => (validator.losePower(), validator.credit.setSupply("STANDING")));
+    });
+    const latencyMillis = getMaxLatency(await offerLoad(cluster, gateway, 1, 1));
+    assert.ok(latencyMillis < 2_500 + 3_000, `latencyMillis=${latencyMillis}`);
+  });
+}

@@ -233,9 +233,7 @@ test("adds up no claims of NOT_ENROLLED that validators have made one after anot
   await submitSteadily(cluster, gateway, 1);
 });
 
-const BACKOFF_ISSUE = "docs/known-issues.md: every validator's reconnect delay grows to 8 s";
-
-test("finalizes within 3 s after outages of 25 s or more", { todo: BACKOFF_ISSUE }, async (context) => {
+test("finalizes within 3 s after outages of 25 s or more", async (context) => {
   for (let outageMillis = 25_000; outageMillis <= 32_000; outageMillis += 1_000) {
     const cluster = new FakeCluster(context);
     const gateway = await cluster.openGateway();
@@ -246,4 +244,19 @@ test("finalizes within 3 s after outages of 25 s or more", { todo: BACKOFF_ISSUE
     const latencyMillis = await submitSteadily(cluster, gateway, 1);
     assert.ok(latencyMillis < 3_000, `latencyMillis=${latencyMillis} after outageMillis=${outageMillis}`);
   }
+});
+
+test("keeps its links to validators that are starting, and uses them once they answer", async (context) => {
+  const cluster = new FakeCluster(context);
+  const gateway = await cluster.openGateway();
+  const countAttempts = () => cluster.validators.reduce((sum, validator) => sum + validator.connectionAttemptCount, 0);
+  cluster.setAllFaults({ isDown: true });
+  cluster.setAllFaults({ errorCodes: { GetGatewayStatus: "UNAVAILABLE" } });
+  await cluster.clock.advanceTime(15_000);
+  const earlierAttemptCount = countAttempts();
+  await cluster.clock.advanceTime(30_000);
+  assert.equal(countAttempts(), earlierAttemptCount);
+  assert.match(gateway.getLastError()!.message, /UNAVAILABLE/);
+  cluster.setAllFaults({});
+  assert.ok((await submitSteadily(cluster, gateway, 1)) < 1_500);
 });

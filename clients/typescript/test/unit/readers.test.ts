@@ -328,3 +328,15 @@ test("passes a hostile sender's entries, and stops the watermark at an entry who
   );
   assert.equal(blocks[5]!.watermarkMillis, blocks[3]!.header.timestampMillis);
 });
+
+test("reads within 2 s after outages of 25 s or more", async (context) => {
+  for (let outageMillis = 25_000; outageMillis <= 32_000; outageMillis += 1_000) {
+    const cluster = new FakeCluster(context);
+    const reader = cluster.openEntryReader(0n);
+    cluster.setAllFaults({ isDown: true });
+    cluster.ledger.orderInstruction(Buffer.from("pay A 10"));
+    await cluster.clock.advanceTime(outageMillis);
+    cluster.setAllFaults({});
+    assert.equal((await cluster.waitForResult(reader.readBlock(), 2_000))!.entries.length, 1);
+  }
+});

@@ -330,7 +330,11 @@ class InboxCheck(StorageCheck):
         def read_entry(ordinal: int) -> dict:
             """The command ends at each entry that it cannot open."""
             arguments = self.create_tail_arguments(OTHER_RECIPIENT, OUTSIDER, ordinal)
-            (entry,) = parse_lines(run_nauset(*arguments, "--count=1").stdout)
+            result = run_nauset(*arguments, "--count=1")
+            has_expected_error = result.returncode == 1 and f"ordinal={ordinal} has status=key_unavailable" in result.stderr
+            message = f"the outsider has exit_code={result.returncode} and stderr={result.stderr[-300:]!r} at ordinal={ordinal}"
+            self.check_condition(has_expected_error, "sealed_secrecy", message)
+            (entry,) = parse_lines(result.stdout)
             return entry
 
         with ThreadPoolExecutor(4) as executor:

@@ -110,7 +110,8 @@ def check_invalid_replacements(service: Service) -> None:
     service.replace_file("token", "secret but short")
     service.replace_file("ca.pem", "")
     service.install_files("chain.pem", "new-server.pem")
-    for cause in ("token: expected lines of at least 32", "certificates: the file has none", "key.pem fails a handshake"):
+    empty_file_cause = "ca.pem: expected PEM certificates: the file has none"
+    for cause in ("token: expected lines of at least 32", empty_file_cause, "key.pem fails a handshake"):
         service.wait_for_log(cause)
     service.replace_file("token", NEW_TOKEN, 0o644)
     service.replace_file("ca.pem", (service.certificate_directory / "new-ca.pem").read_text()[:200])

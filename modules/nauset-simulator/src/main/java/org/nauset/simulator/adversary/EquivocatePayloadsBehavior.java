@@ -1,7 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.encoding.Digest;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -12,6 +10,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.UnitPayload;
 
 /**

@@ -1,11 +1,10 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.encoding.Digest;
-
 import org.nauset.consensus.message.Acknowledgement;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.protocol.encoding.Digest;
 
 /**
  * Reports every honest unit as full and fetched, so that one honest fetch makes its creator suspect, and acknowledges invented units. It

@@ -1,7 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.encoding.Digest;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +8,7 @@ import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.VerifiedMessage;
+import org.nauset.protocol.encoding.Digest;
 
 /**
  * Votes as a holder, and serves no payload. It relays each header to one honest validator, with an invented key, with the key of the
@@ -65,7 +64,9 @@ final class FalsePayloadHintsBehavior implements ByzantineBehavior {
                     case 1 -> newestKeysByCreator.getOrDefault(key.creator(), key);
                     default ->
                         new PayloadKey(
-                                key.creator(), key.round(), new Digest(context.random().nextLong(), 0, 0, 0));
+                                key.creator(),
+                                key.round(),
+                                new Digest(context.random().nextLong(), 0, 0, 0));
                 },
                 choice == 0 ? unit.clockLeadMillis() ^ 1 : unit.clockLeadMillis());
     }

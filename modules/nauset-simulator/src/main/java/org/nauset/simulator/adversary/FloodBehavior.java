@@ -55,9 +55,7 @@ final class FloodBehavior implements ByzantineBehavior {
         pool.observeMessage(message);
         if (message.getMessage() instanceof StagedPayload staged) {
             stagedKeys.add(new PayloadKey(
-                    staged.creator(),
-                    staged.round(),
-                    message.getPayload().digest()));
+                    staged.creator(), staged.round(), message.getPayload().digest()));
         }
     }
 

@@ -56,8 +56,8 @@ final class PayloadFloodBehavior implements ByzantineBehavior {
         }
         for (int index = 0; index < PAYLOADS_PER_UNIT; index++) {
             long round = unit.getHeader().round() + ROUNDS_AHEAD * index / (PAYLOADS_PER_UNIT - 1);
-            PayloadKey key = new PayloadKey(
-                    context.ownIndex(), round, payload.get().digest());
+            PayloadKey key =
+                    new PayloadKey(context.ownIndex(), round, payload.get().digest());
             context.countLie("unused_payloads");
             sender.sendMessage(
                     peer, new StagedPayload(key.creator(), round, payload.get().encoded()));

@@ -47,10 +47,7 @@ final class ReusePayloadsBehavior implements ByzantineBehavior {
         if (message instanceof StagedPayload staged
                 && staged.creator() == context.ownIndex()
                 && (newestKey == null || staged.round() > newestKey.round())) {
-            newestKey = new PayloadKey(
-                    staged.creator(),
-                    staged.round(),
-                    UnitPayload.computeDigest(staged.payload()));
+            newestKey = new PayloadKey(staged.creator(), staged.round(), UnitPayload.computeDigest(staged.payload()));
         }
         Unit unit = context.findOwnUnit(message);
         boolean sendsHeader = unit != null

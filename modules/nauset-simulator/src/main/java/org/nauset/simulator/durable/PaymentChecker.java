@@ -59,8 +59,8 @@ final class PaymentChecker {
     private final Set<String> acceptedKeys = new LinkedHashSet<>();
     private @Nullable Receipt revocation;
 
-    /** That of the last open_session or revocation, with which every replay ends. */
-    private long replayEndOrdinal;
+    /** The entries that an instance has read without a session of its own. */
+    private final Set<Long> replayedOrdinals = new HashSet<>();
 
     PaymentChecker(SimulationContext context, LedgerChecker ledger, Duration keyRetention) {
         this.context = context;
@@ -93,6 +93,10 @@ final class PaymentChecker {
         acceptedKeys.add(call.key());
     }
 
+    void recordReplay(EntryLeaf leaf) {
+        replayedOrdinals.add(leaf.ordinal());
+    }
+
     boolean isAccepted(String key) {
         return acceptedKeys.contains(key);
     }
@@ -111,7 +115,6 @@ final class PaymentChecker {
         Call call = submissions.get(leaf.attributes().getRequestDigest());
         context.traceEvent(() -> "durable entry " + leaf + " of " + call);
         if (!leaf.kind().usesGatewaySequence()) {
-            replayEndOrdinal = leaf.ordinal();
             return;
         }
         if (call == null || !isRequested(receipt, call)) {
@@ -174,14 +177,7 @@ final class PaymentChecker {
             }
             case AmbiguousKeyException _ -> {
                 answer = "ambiguous";
-                // A journal that has read an outcome in a replay cannot know when its retention began.
-                boolean mayBeExpired = call.kind() == Request.Kind.SUBMIT
-                        && listEntries(call.key()).stream()
-                                .map(KeyEntry::receipt)
-                                .anyMatch(receipt -> (mayLackRows
-                                                || receipt.leaf().ordinal() < replayEndOrdinal)
-                                        && getBlockMillis(receipt) + keyRetention.toMillis() < getNewestBlockMillis());
-                isTrue = mayBeExpired
+                isTrue = (call.kind() == Request.Kind.SUBMIT && hasExpiredReplay(call.key(), entryCount))
                         || (mayHideEntries && (mayLackRows || causes.contains(Cause.CLOCK_STEP) || revocation != null));
             }
             case ClientException error
@@ -235,6 +231,18 @@ final class PaymentChecker {
                         .findFirst()
                         .orElse(null)
                 : null;
+    }
+
+    /**
+     * A journal that has read an outcome in a replay cannot know when its retention began. An entry that a later one had replaced
+     * before the call counts only if instances have run with different journals.
+     */
+    private boolean hasExpiredReplay(String key, int entryCount) {
+        return listEntries(key).stream()
+                .skip(causes.contains(Cause.SECOND_JOURNAL) ? 0 : Math.max(0, entryCount - 1))
+                .map(KeyEntry::receipt)
+                .anyMatch(receipt -> replayedOrdinals.contains(receipt.leaf().ordinal())
+                        && getBlockMillis(receipt) + keyRetention.toMillis() < getNewestBlockMillis());
     }
 
     private boolean isRequested(Receipt receipt, Call call) {

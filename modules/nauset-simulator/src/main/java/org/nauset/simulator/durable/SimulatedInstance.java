@@ -152,10 +152,11 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
 
     @Override
     public ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler) {
-        return new ClientClusterChannel(
+        ClusterChannel channel = new ClientClusterChannel(
                 listener -> SessionChannel.open(network, settings, fromOrdinal, listener),
                 wakeUpHandler,
                 (ordinal, delivery) -> {});
+        return new ReplayRecorder(channel, checker);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package org.nauset.simulator.scripted;
 
-import org.nauset.consensus.message.PayloadKey;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -22,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PipelinedHeader;
 import org.nauset.consensus.message.PipelinedPayload;
@@ -388,7 +387,8 @@ final class ScriptedCluster {
                     message = new UnitMessage(
                             List.of(), new Unit(header, pipelinedPayloads.getOrDefault(peerIndex, Bytes.EMPTY)));
                 } else if (message instanceof StagedPayload staged) {
-                    stagedPayloads.put(PayloadKey.truncateDigest(verified.getPayload().digest()), staged.payload());
+                    stagedPayloads.put(
+                            PayloadKey.truncateDigest(verified.getPayload().digest()), staged.payload());
                 } else if (message instanceof StagedUnit staged) {
                     Bytes payload = stagedPayloads.get(staged.key().digestPrefix());
                     message = new UnitMessage(

@@ -95,6 +95,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [api-fairness](api-fairness.md) | Sharing connections, memory and CPU time among clients | Current |
 | [client-failover](client-failover.md) | The first failover rules | Replaced by [gateway-routing](gateway-routing.md) |
 | [regional-failover](regional-failover.md) | Failover when all near validators fail | Replaced by [gateway-routing](gateway-routing.md) |
+| [typescript-failover](typescript-failover.md) | The TypeScript gateway's failover at a fault's onset | Current |
 | [gateway-routing](gateway-routing.md) | Failover for a gateway that shares no knowledge | Its limits and windows are replaced by [credit](credit.md) |
 | [client-throughput](client-throughput.md) | The rate of one gateway | Current |
 
@@ -192,3 +193,5 @@ These record results, and decide nothing that a later entry could replace. The r
 | [inbox-and-acknowledgement-trial](inbox-and-acknowledgement-trial.md) | Both mechanisms across pruning, epochs, recovery and an upgrade |
 | [credit-and-pipelining-trial](credit-and-pipelining-trial.md) | Credit, forwarding and pipelined payloads under faults and an upgrade |
 | [review-checkers](review-checkers.md) | Whether the fault checkers are still as strict |
+| [review-checkers-0.5.0](review-checkers-0.5.0.md) | The same, for the changes after release 0.4.0 |
+| [review-staged-payloads](review-staged-payloads.md) | Attacks on the first implementation of staged payloads |

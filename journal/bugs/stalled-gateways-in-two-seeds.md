@@ -19,3 +19,6 @@ nothing revealed the dead connections.
 **Fix.** `LinkCredit` repeats an open request after 10 s. Both seeds pass. Whether the TypeScript client has the same stall was not examined. Seed 7200975 remains open, without a test.
 
 **Test.** `SeededRunTest.gatewayContinuesAfterAPowerLossOfValidatorsWithRemoteKeys` is tied to its seed; a scripted test is still missing.
+
+**The TypeScript client does not have this stall,** although it never repeats a request. It probes one link every 5 s, and replaces a link after 4 s without a receipt; either packet reveals the dead connection.
+With 4 and 10 fake validators a payment was final 1 s after their power loss, and with a single one after 5 s. `gateway-credit.test.ts` keeps the first two cases.

@@ -1,15 +1,8 @@
 /** Prints the latency and the duplicates at a fault's onset, in virtual time. Arguments: gateway count, a pattern for the scenarios' names. */
-import { type OnsetScenario, measureOnset } from "./support/fault-onset.js";
+import { type OnsetScenario, STANDARD_SCENARIO, measureOnset } from "./support/fault-onset.js";
 
-const [gatewayCount = "90", pattern = ""] = process.argv.slice(2);
-const BASE: OnsetScenario = {
-  gatewayCount: Number(gatewayCount),
-  ratesPerSecond: [4],
-  faults: { isCensoring: true },
-  initialLatencyMillis: 600,
-  onsetLatencyMillis: 1_400,
-  windowCount: 3,
-};
+const [gatewayCount = "45", pattern = ""] = process.argv.slice(2);
+const BASE = { ...STANDARD_SCENARIO, gatewayCount: Number(gatewayCount) };
 const SCENARIOS: Record<string, Partial<OnsetScenario>> = {
   "no fault": { faults: {}, onsetLatencyMillis: 600 },
   "slower, no fault": { faults: {} },
@@ -17,6 +10,9 @@ const SCENARIOS: Record<string, Partial<OnsetScenario>> = {
   censors: {},
   "censors without receipts": { faults: { isCensoring: true, isWithholding: true } },
   frozen: { faults: { isFrozen: true } },
+  "slower to 2.5 s, no fault": { faults: {}, onsetLatencyMillis: 2_500 },
+  "censors, 1.5 to 1.8 s": { initialLatencyMillis: 1_500, onsetLatencyMillis: 1_800 },
+  "censors, slower staging": { decisionShare: 0.2 },
   "censors, 0.5/s": { ratesPerSecond: [0.5], gatewayCount: 3 * BASE.gatewayCount },
   "censors, 50/s": { ratesPerSecond: [50], gatewayCount: BASE.gatewayCount / 3 },
 };
@@ -25,7 +21,7 @@ for (const [name, overrides] of Object.entries(SCENARIOS).filter(([name]) => nam
   const { onset, windows } = await measureOnset({ ...BASE, ...overrides });
   const cells = [onset, ...windows].map(
     ({ p99Millis, latePercent, duplicatePercent, refusedCount }) =>
-      `p99=${p99Millis} late=${latePercent}% duplicates=${duplicatePercent}% refused=${refusedCount}`,
+      `${p99Millis} ms, ${latePercent}% late, ${duplicatePercent}% copies${refusedCount > 0 ? `, ${refusedCount} refused` : ""}`,
   );
   console.log([name, ...cells].join(" | "));
 }

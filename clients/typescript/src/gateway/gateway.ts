@@ -7,6 +7,7 @@ import { queryCommitteeWithRetries } from "../cluster/quorum.js";
 import { ClientError, RefusalError, RevokedError } from "../errors.js";
 import { Router } from "../routing/router.js";
 import type { Credentials } from "../wire/credentials.js";
+import type { BlockHeader } from "../wire/checkpoint.js";
 import { V4_PROTOCOL_VERSION } from "../wire/encoding.js";
 import { EntryKind, usesGatewaySequence } from "../wire/entry.js";
 import type { Genesis } from "../wire/genesis.js";
@@ -63,6 +64,7 @@ export class Gateway {
   private readonly recoveryScope = createScope();
   private readonly capacityNotifier = new Notifier();
   private readonly openInstructions = new Map<bigint, AcceptedInstruction>();
+  private readonly resumedInstructions: WeakSet<NumberedInstruction>;
   private readonly sequences: SequenceAllocator | undefined;
   private readonly preparer: InstructionPreparer;
   private readonly outbox: Outbox;
@@ -87,6 +89,7 @@ export class Gateway {
       (min, { minOrdinal }) => (minOrdinal < min ? minOrdinal : min),
       cursor?.provenOrdinal ?? resumed[0]!.minOrdinal,
     );
+    this.resumedInstructions = new WeakSet(resumed);
     this.outbox = new Outbox(cluster);
     const client = {
       handleReceipts: (receipts: Receipt[]) => this.applyReceipts(receipts),
@@ -289,7 +292,7 @@ export class Gateway {
     this.preparer.directoryCache.observeHeader(receipts[0]!.header);
     for (const receipt of receipts) {
       for (const [{ instruction, resolve }, status] of listDecisions(this.openInstructions, receipt)) {
-        this.removeInstruction(instruction);
+        this.removeInstruction(instruction, this.resumedInstructions.has(instruction) ? undefined : receipt.header);
         resolve({ status, sequence: instruction.sequence, receipt });
       }
       if (usesGatewaySequence(receipt.kind)) {
@@ -324,11 +327,11 @@ export class Gateway {
     return true;
   }
 
-  private removeInstruction(instruction: NumberedInstruction): void {
+  private removeInstruction(instruction: NumberedInstruction, header?: BlockHeader): void {
     this.openInstructions.delete(instruction.sequence);
     const completedEnvelope = this.outbox.removeInstruction(instruction);
     if (completedEnvelope !== undefined) {
-      this.router.completeEnvelope(completedEnvelope);
+      this.router.completeEnvelope(completedEnvelope, header);
     }
   }
 

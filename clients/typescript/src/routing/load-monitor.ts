@@ -94,6 +94,10 @@ export class LoadMonitor {
     );
   }
 
+  computeArrivalCost(nowMillis: number, ageMillis: number): number {
+    return this.arrivalCosts.computeSum(nowMillis, ageMillis);
+  }
+
   computeRequestIntervalMillis(nowMillis: number): number {
     return this.isOverloaded(nowMillis) ? 250 : this.isSurge(nowMillis) ? 100 : 4;
   }

@@ -6,7 +6,7 @@ import { getApiErrorCode } from "../transport/channel.js";
 import { type Receipt, verifyGatewayReceipts } from "../wire/receipt.js";
 
 /** Every stream delivers every receipt, so each further one multiplies the traffic. */
-const MAX_STREAM_COUNT = 3;
+const MAX_STREAM_COUNT = 7;
 /** A stream that has been neither requested nor the first with a receipt for this long ends, unless it is the last. */
 const STREAM_IDLE_MILLIS = 3_000;
 

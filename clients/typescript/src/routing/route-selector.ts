@@ -3,6 +3,7 @@ import type { Cluster } from "../cluster/cluster.js";
 import type { LinkPool } from "../cluster/link-pool.js";
 import { computeFaultBound } from "../wire/epoch.js";
 import type { Route } from "./route.js";
+import type { TimeoutEstimator } from "./timeout-estimator.js";
 
 const WARM_LINK_COUNT = 7;
 const MIN_AVOIDANCE_MILLIS = 12_000;
@@ -23,34 +24,63 @@ const TRIAL_COST = 16 << 10;
 /** Standing credit is suspect in a shortage. */
 const SHORTAGE_TRIAL_COST = 2 << 10;
 
-interface Suspicion {
-  lateMillis: number;
+/** An instruction that has waited this long is worth a trial of a faulty route. */
+const TRIAL_WAIT_MILLIS = 100;
+/** The time from a dropped copy until a trial, as a share of the avoidance. It doubles with each trial that fails. */
+const TRIAL_DELAY_SHARE = 1 / 12;
+/** Liars may begin together, and each may still deliver a copy that was sent this long after the first late one. */
+const ONSET_MILLIS = 600;
+
+interface Fault {
+  /** When the validator was last found to have dropped a copy. */
+  foundMillis: number;
+  /** False while a rising latency may explain it. */
+  isCertain: boolean;
   avoidanceMillis: number;
   endMillis: number;
-  /** Another link has delivered a later envelope meanwhile, so no pause of the cluster explains it. */
-  isOvertaken: boolean;
+  failedTrialCount: number;
+}
+
+interface Proof {
+  /** When the newest copy was sent that the validator has certainly included. */
+  sentMillis: number;
+  receiptMillis: number;
+  /** An earlier copy proves nothing, because a late one has followed it. */
+  minSentMillis: number;
 }
 
 export class RouteSelector {
   readonly routes = new Set<Route>();
   private primary: Route | undefined;
   /** By validator index, so that a liar gains nothing from a new connection. */
-  private readonly suspicions = new Map<number, Suspicion>();
-  /** When the newest copy was sent whose envelope is decided. */
+  private readonly faults = new Map<number, Fault>();
+  private readonly proofs = new WeakMap<Route, Proof>();
+  /** When the newest copy was sent that was certainly included. */
   private deliveredSentMillis = -Infinity;
-  /** By validator index, whether it has delivered an envelope since it was last overtaken. Absent before either. */
+  /** By validator index, whether it has delivered an envelope since its last fault. Absent before either. */
   private readonly hasDelivered = new Map<number, boolean>();
   private replacementMillis = -Infinity;
 
   constructor(
     private readonly cluster: Cluster,
     private readonly pool: LinkPool,
+    private readonly timeouts: TimeoutEstimator,
   ) {}
+
+  addRoute(route: Route): void {
+    const isFirst = this.deliveredSentMillis === -Infinity && route.link.validatorIndex === this.cluster.homeIndex;
+    this.primary = isFirst ? route : this.primary;
+    this.proofs.set(route, {
+      sentMillis: -Infinity,
+      receiptMillis: -Infinity,
+      minSentMillis: isFirst ? -Infinity : -Number.MAX_VALUE,
+    });
+    this.routes.add(route);
+  }
 
   /** Home, the primary, and the others by distance. Then the avoided routes, by the time when they were last late. */
   listReadyRoutes(nowMillis: number): Route[] {
-    const getLateMillis = (route: Route) =>
-      this.isAvoided(route, nowMillis) ? this.getSuspicion(route)!.lateMillis : -Infinity;
+    const getLateMillis = (route: Route) => (this.isAvoided(route, nowMillis) ? route.lateMillis : -Infinity);
     const getDistance = (route: Route) =>
       route.isLagging(nowMillis)
         ? Number.MAX_VALUE
@@ -64,14 +94,20 @@ export class RouteSelector {
       .sort((left, right) => getLateMillis(left) - getLateMillis(right) || getDistance(left) - getDistance(right));
   }
 
-  /** The further cost that may be in flight there, whatever its credit. One that was overtaken gets one instruction. */
-  computeRoom(route: Route, hasShortage: boolean): number {
-    const trialCost = hasShortage && route.hasStandingCredit() ? SHORTAGE_TRIAL_COST : TRIAL_COST;
+  /** The further cost that may be in flight there, whatever its credit. A faulty one gets one instruction. */
+  computeRoom(route: Route, hasShortage: boolean, usualCost: number): number {
+    const trialCost = !hasShortage
+      ? Math.max(TRIAL_COST, usualCost)
+      : route.hasStandingCredit()
+        ? SHORTAGE_TRIAL_COST
+        : TRIAL_COST;
     const { validatorIndex } = route.link;
     const hasDelivered =
       this.hasDelivered.get(validatorIndex) ?? (validatorIndex === this.cluster.homeIndex || undefined);
     const maxCost = MAX_IN_FLIGHT_UNITS * this.cluster.committee.parameters.max_unit_bytes;
-    return (hasDelivered === undefined ? trialCost : hasDelivered ? maxCost : 1) - route.inFlightCost;
+    return (
+      (hasDelivered === undefined ? Math.min(trialCost, maxCost) : hasDelivered ? maxCost : 1) - route.inFlightCost
+    );
   }
 
   computeWarmLinkCount(): number {
@@ -79,53 +115,94 @@ export class RouteSelector {
   }
 
   isAvoided(route: Route, nowMillis: number): boolean {
-    return nowMillis < (this.getSuspicion(route)?.endMillis ?? -Infinity);
+    return route.lateCopyCount > 0 || this.findFault(route, nowMillis) !== undefined;
   }
 
-  isOvertaken(route: Route, nowMillis: number): boolean {
-    return this.isAvoided(route, nowMillis) && this.getSuspicion(route)!.isOvertaken;
+  /** It has dropped a copy, and no delay of the cluster explains that. */
+  isFaulty(route: Route, nowMillis: number): boolean {
+    return this.findFault(route, nowMillis)?.isCertain ?? false;
+  }
+
+  isProven(route: Route, nowMillis: number): boolean {
+    const { sentMillis, receiptMillis, minSentMillis } = this.proofs.get(route)!;
+    return (
+      sentMillis >= minSentMillis &&
+      this.findFault(route, nowMillis) === undefined &&
+      (route === this.primary || nowMillis - receiptMillis < 2 * this.timeouts.computeTimeoutMillis())
+    );
+  }
+
+  /** Whether a faulty route has its first trial in flight, and may yet show that it has room. */
+  isAwaitingTrial(nowMillis: number): boolean {
+    return [...this.routes].some(
+      (route) =>
+        route.inFlightCost > 0 && this.isTrialDue(route, nowMillis) && this.getFault(route)!.failedTrialCount === 0,
+    );
   }
 
   /**
-   * A censor's false credit would make the gateway accept what no validator takes. So an overtaken route comes last of all.
+   * A censor's false credit would make the gateway accept what no validator takes. So a faulty route comes last of all.
    *
    * @param waitMillis the age of the oldest instruction without a number, unless a resend waits
    * @param hasTimedOut nothing could be sent, although the other routes have had the time to grant credit
    */
   selectUsableRoutes(readyRoutes: Route[], nowMillis: number, waitMillis: number, hasTimedOut: boolean): Route[] {
     const isTrusted = (route: Route) => !this.isAvoided(route, nowMillis);
-    const isUnproven = (route: Route) => !this.isOvertaken(route, nowMillis);
-    const filters = hasTimedOut ? [] : waitMillis < AVOIDED_ROUTE_WAIT_MILLIS ? [isTrusted, isUnproven] : [isUnproven];
+    const isFaultless = (route: Route) => !this.isFaulty(route, nowMillis);
+    const filters = hasTimedOut
+      ? []
+      : waitMillis < AVOIDED_ROUTE_WAIT_MILLIS
+        ? [isTrusted, isFaultless]
+        : [isFaultless];
     // A route that is not ready counts too, because a near liar answers a status call first.
-    const isUsable = filters.find((filter) => [...this.routes].some(filter));
-    return isUsable === undefined ? readyRoutes : readyRoutes.filter(isUsable);
+    const isUsable = filters.find((filter) => [...this.routes].some((route) => !route.isUnavailable && filter(route)));
+    const mayTry = (route: Route) => waitMillis >= TRIAL_WAIT_MILLIS && this.isTrialDue(route, nowMillis);
+    return isUsable === undefined ? readyRoutes : readyRoutes.filter((route) => isUsable(route) || mayTry(route));
   }
 
-  /** @param sentMillis when the late envelope was sent */
+  /** @param sentMillis when the late copy was sent */
   markLate(route: Route, nowMillis: number, sentMillis: number): void {
-    const isOvertaken = this.deliveredSentMillis > sentMillis;
-    if (isOvertaken) {
+    if (this.isProven(route, nowMillis)) {
+      for (const other of this.routes) {
+        const proof = this.proofs.get(other)!;
+        const minSentMillis = other === route ? sentMillis : Math.min(nowMillis, sentMillis + ONSET_MILLIS);
+        proof.minSentMillis = Math.max(proof.minSentMillis, minSentMillis);
+      }
+    }
+    if (this.deliveredSentMillis - sentMillis > this.timeouts.computeReorderingMillis()) {
+      this.recordDrop(route, nowMillis, sentMillis, true);
+    }
+    route.lateMillis = nowMillis;
+    this.primary = route === this.primary ? undefined : this.primary;
+    this.checkRoutes();
+  }
+
+  /** @param sentMillis when the dropped copy was sent */
+  recordDrop(route: Route, nowMillis: number, sentMillis: number, isCertain: boolean): void {
+    if (isCertain) {
       this.hasDelivered.set(route.link.validatorIndex, false);
     }
-    const previous = this.getSuspicion(route);
-    if (this.isAvoided(route, nowMillis)) {
-      previous!.lateMillis = nowMillis;
-      previous!.isOvertaken ||= isOvertaken;
+    const previous = this.getFault(route);
+    if (this.findFault(route, nowMillis) !== undefined) {
+      previous!.isCertain ||= isCertain;
+      previous!.failedTrialCount += sentMillis > previous!.foundMillis ? 1 : 0;
+      previous!.foundMillis = nowMillis;
     } else {
       const isRepeated = previous !== undefined && nowMillis - previous.endMillis < previous.avoidanceMillis;
       const avoidanceMillis = isRepeated
         ? Math.min(2 * previous.avoidanceMillis, MAX_AVOIDANCE_MILLIS)
         : MIN_AVOIDANCE_MILLIS;
       const endMillis = nowMillis + this.cluster.addJitter(avoidanceMillis);
-      this.suspicions.set(route.link.validatorIndex, {
-        lateMillis: nowMillis,
+      this.faults.set(route.link.validatorIndex, {
+        foundMillis: nowMillis,
+        isCertain,
         avoidanceMillis,
         endMillis,
-        isOvertaken,
+        failedTrialCount: 0,
       });
     }
+    route.lateMillis = nowMillis;
     this.primary = route === this.primary ? undefined : this.primary;
-    this.checkRoutes();
   }
 
   /** Neighbors fail together, and a new epoch may have replaced them. */
@@ -136,12 +213,39 @@ export class RouteSelector {
     }
   }
 
-  /** An envelope whose last copy went to route is decided. */
-  recordDelivery(route: Route, nowMillis: number, sentMillis: number): void {
+  /**
+   * The copy that went to route at sentMillis fits its block alone.
+   *
+   * @param isFirstCopy only then is that a proof, because an earlier copy and a rising latency explain it too
+   */
+  recordDelivery(route: Route, nowMillis: number, sentMillis: number, isFirstCopy: boolean): void {
+    const { validatorIndex } = route.link;
     route.recordDelivery();
-    this.hasDelivered.set(route.link.validatorIndex, true);
-    this.deliveredSentMillis = Math.max(this.deliveredSentMillis, sentMillis);
-    if (this.primary === undefined || !this.routes.has(this.primary) || !this.primary.isReady(nowMillis)) {
+    const fault = this.findFault(route, nowMillis);
+    if (isFirstCopy) {
+      this.deliveredSentMillis = Math.max(this.deliveredSentMillis, sentMillis);
+      const proof = this.proofs.get(route)!;
+      proof.sentMillis = Math.max(proof.sentMillis, sentMillis);
+      proof.receiptMillis = nowMillis;
+      if (fault?.isCertain === false) {
+        this.faults.delete(validatorIndex);
+      } else if (fault !== undefined && sentMillis >= fault.foundMillis) {
+        fault.endMillis = nowMillis;
+      }
+    }
+    if (this.findFault(route, nowMillis) !== undefined) {
+      return;
+    }
+    this.hasDelivered.set(validatorIndex, true);
+    const primary =
+      this.primary !== undefined && this.routes.has(this.primary) && this.primary.isReady(nowMillis)
+        ? this.primary
+        : undefined;
+    if (
+      primary === undefined ||
+      (this.isProven(route, nowMillis) &&
+        (validatorIndex === this.cluster.homeIndex || !this.isProven(primary, nowMillis)))
+    ) {
       this.primary = route;
     }
   }
@@ -162,13 +266,31 @@ export class RouteSelector {
     this.replacementMillis = nowMillis;
     this.checkRoutes();
     // A set iterates from its oldest element, and that route has had the most time to deliver.
-    const suspect = [...this.routes].find((route) => route.link.validatorIndex !== this.cluster.homeIndex);
+    const isPromising = (route: Route) =>
+      !this.isAvoided(route, nowMillis) &&
+      (route.inFlightCost > 0 || nowMillis - (route.requestMillis ?? -Infinity) < MIN_REPLACEMENT_INTERVAL_MILLIS);
+    const suspect = [...this.routes].find(
+      (route) => route.link.validatorIndex !== this.cluster.homeIndex && !isPromising(route),
+    );
     if (suspect !== undefined) {
       this.pool.replaceLink(suspect.link);
     }
   }
 
-  private getSuspicion(route: Route) {
-    return this.suspicions.get(route.link.validatorIndex);
+  private isTrialDue(route: Route, nowMillis: number): boolean {
+    if (!this.isFaulty(route, nowMillis)) {
+      return false;
+    }
+    const { foundMillis, avoidanceMillis, failedTrialCount } = this.getFault(route)!;
+    return nowMillis - foundMillis >= TRIAL_DELAY_SHARE * avoidanceMillis * 2 ** failedTrialCount;
+  }
+
+  private findFault(route: Route, nowMillis: number): Fault | undefined {
+    const fault = this.getFault(route);
+    return fault !== undefined && nowMillis < fault.endMillis ? fault : undefined;
+  }
+
+  private getFault(route: Route) {
+    return this.faults.get(route.link.validatorIndex);
   }
 }

@@ -29,8 +29,12 @@ export interface RouteListener {
 
 export class Route {
   roundTripMillis = 0;
-  /** The cost of the envelopes whose last copy is here, and that are neither decided nor late. */
+  /** The cost of its copies that are neither decided nor late. */
   inFlightCost = 0;
+  /** Its late copies of envelopes that are not decided. */
+  lateCopyCount = 0;
+  /** When a copy was last found to be late or dropped. */
+  lateMillis = -Infinity;
   /** When the credit last changed. */
   creditMillis = -Infinity;
   /** The time from the last request to its answer. */
@@ -39,8 +43,9 @@ export class Route {
   batchMillis = 0;
   /** When credit was requested, until some is granted. */
   requestMillis: number | undefined;
-  /** False before the first status, and while the validator answers UNAVAILABLE. */
-  hasStatus = false;
+  /** The validator has answered the last status call with UNAVAILABLE. */
+  isUnavailable = false;
+  private hasStatus = false;
   private stream: SubmitStream | undefined;
   private sentCost = 0;
   private limit = 0;
@@ -77,9 +82,9 @@ export class Route {
       });
       const nowMillis = this.cluster.clock.getMillis();
       this.isAwaitingStatus = false;
+      this.isUnavailable = status === undefined;
       if (status === undefined) {
         // The validator is starting or catching up, when a further handshake would cost it most.
-        this.hasStatus = false;
         waitForDelay(this.cluster.clock, this.cluster.addJitter(STATUS_RETRY_MILLIS), this.link.signal).then(
           () => this.requestStatus(0),
           () => {},
@@ -98,7 +103,7 @@ export class Route {
   }
 
   isReady(nowMillis: number): boolean {
-    return this.hasStatus && !this.isAwaitingStatus && nowMillis >= this.pauseEndMillis;
+    return this.hasStatus && !this.isUnavailable && !this.isAwaitingStatus && nowMillis >= this.pauseEndMillis;
   }
 
   hasStandingCredit(): boolean {

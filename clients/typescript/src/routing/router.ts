@@ -5,6 +5,7 @@ import { type Link, LinkPool } from "../cluster/link-pool.js";
 import type { ClientError } from "../errors.js";
 import { AdmissionQueue, type WaitingInstruction } from "../gateway/admission-queue.js";
 import type { Envelope, Outbox } from "../gateway/outbox.js";
+import type { BlockHeader } from "../wire/checkpoint.js";
 import type { Receipt } from "../wire/receipt.js";
 import { LoadMonitor } from "./load-monitor.js";
 import { ReceiptStreams } from "./receipt-streams.js";
@@ -38,7 +39,10 @@ export class Router implements RouteListener {
   readonly sentEnvelopes = new SentEnvelopes();
   readonly load = new LoadMonitor();
   private readonly admission = new AdmissionQueue();
-  private readonly timeouts = new TimeoutEstimator();
+  private readonly timeouts = new TimeoutEstimator(() => ({
+    isOverloaded: this.load.isOverloaded(this.cluster.clock.getMillis()),
+    batchMillis: this.sender.batchMillis,
+  }));
   private readonly selector: RouteSelector;
   private readonly sender: Sender;
   private timer: { dueMillis: number; cancel(): void } | undefined;
@@ -61,7 +65,7 @@ export class Router implements RouteListener {
       handleProvenError: (error: ClientError) => client.handleProvenError(error),
     };
     this.pool = new LinkPool(cluster, policy, signal);
-    this.selector = new RouteSelector(cluster, this.pool);
+    this.selector = new RouteSelector(cluster, this.pool, this.timeouts);
     this.receiptStreams = new ReceiptStreams(
       cluster,
       this.pool,
@@ -85,11 +89,20 @@ export class Router implements RouteListener {
     this.scheduleRound(Math.max(0, this.sender.nextRequestMillis - instruction.arrivalMillis));
   }
 
-  completeEnvelope(envelope: Envelope): void {
+  /** @param header of the block that has decided it, unless an earlier process may have sent its instructions */
+  completeEnvelope(envelope: Envelope, header: BlockHeader | undefined): void {
     const nowMillis = this.cluster.clock.getMillis();
-    const { firstSentMillis, sentMillis, route } = this.sentEnvelopes.removeEnvelope(envelope);
-    this.timeouts.recordLatency(nowMillis - firstSentMillis);
-    this.selector.recordDelivery(route, nowMillis, sentMillis);
+    const copies = this.sentEnvelopes.removeEnvelope(envelope);
+    if (header === undefined) {
+      return;
+    }
+    const { includedCopy, droppedCopies } = this.timeouts.judgeCopies(copies, header, nowMillis);
+    for (const { copy, isCertain } of droppedCopies) {
+      this.selector.recordDrop(copy.route, nowMillis, copy.sentMillis, isCertain);
+    }
+    if (includedCopy !== undefined) {
+      this.selector.recordDelivery(includedCopy.route, nowMillis, includedCopy.sentMillis, includedCopy === copies[0]);
+    }
   }
 
   handleChange(): void {
@@ -100,8 +113,9 @@ export class Router implements RouteListener {
     const nowMillis = this.cluster.clock.getMillis();
     const sentMillis = this.sentEnvelopes.markRefused(route, firstSequence, instructionCount);
     // A liar could otherwise hold every envelope until just before its timeout.
-    if (nowMillis - sentMillis > this.sender.computeTimeoutMillis(nowMillis) / 2) {
+    if (nowMillis - sentMillis > this.timeouts.computeTimeoutMillis() / 2) {
       this.selector.markLate(route, nowMillis, sentMillis);
+      this.selector.recordDrop(route, nowMillis, sentMillis, true);
     }
     this.scheduleRound(0);
   }
@@ -122,12 +136,16 @@ export class Router implements RouteListener {
     const hasRoute = this.selector
       .listReadyRoutes(nowMillis)
       .some((route) => !this.selector.isAvoided(route, nowMillis));
-    return !hasRoute || isBlocked;
+    const routes = [...this.selector.routes];
+    const isSearching =
+      routes.some((route) => route.lateCopyCount > 0) &&
+      !routes.some((route) => this.selector.isProven(route, nowMillis));
+    return !hasRoute || isBlocked || isSearching;
   }
 
   private addRoute(link: Link): void {
     const route = new Route(link, this.cluster, this.pool, this);
-    this.selector.routes.add(route);
+    this.selector.addRoute(route);
     addAbortListener(link.signal, () => {
       this.selector.routes.delete(route);
       this.handleRefusal(route);
@@ -137,8 +155,8 @@ export class Router implements RouteListener {
 
   private handleReceipts(receipts: Receipt[]): void {
     const nowMillis = this.cluster.clock.getMillis();
+    this.timeouts.recordHeader(receipts[0]!.header, nowMillis, nowMillis - (this.stalledSinceMillis ?? nowMillis));
     this.client.handleReceipts(receipts);
-    this.timeouts.recordHeader(receipts[0]!.header);
     this.stalledSinceMillis = undefined;
     const accepted = this.client.describeAccepted();
     const backlog = {
@@ -165,16 +183,16 @@ export class Router implements RouteListener {
     this.timer = undefined;
     const nowMillis = this.cluster.clock.getMillis();
     this.sentEnvelopes
-      .markLate(nowMillis)
+      .markLate(nowMillis, this.timeouts.computeTimeoutMillis())
       .forEach((sentMillis, route) => this.selector.markLate(route, nowMillis, sentMillis));
     this.admission.refuseOverdue(nowMillis, this.load.isOverloaded(nowMillis), this.sender.batchMillis, () =>
       this.pool.getLastError(),
     );
     const readyRoutes = this.selector.listReadyRoutes(nowMillis);
-    this.sender.sendEnvelopes(readyRoutes, nowMillis);
+    this.sender.sendEnvelopes(readyRoutes, nowMillis, nowMillis - (this.stalledSinceMillis ?? nowMillis));
     const watchedLinks = this.receiptStreams.listLinks();
     const hasStream = [...this.selector.routes].some(
-      (route) => watchedLinks.includes(route.link) && route.hasStatus && !route.isLagging(nowMillis),
+      (route) => watchedLinks.includes(route.link) && !route.isUnavailable && !route.isLagging(nowMillis),
     );
     if (!hasStream && readyRoutes[0] !== undefined) {
       this.receiptStreams.watchLink(readyRoutes[0].link);
@@ -193,8 +211,7 @@ export class Router implements RouteListener {
     this.stalledSinceMillis ??= nowMillis;
     const rotation = this.streamRotation;
     if (
-      nowMillis - Math.max(this.stalledSinceMillis, rotation.millis) >
-        1.5 * this.sender.computeTimeoutMillis(nowMillis) &&
+      nowMillis - Math.max(this.stalledSinceMillis, rotation.millis) > 1.5 * this.timeouts.computeTimeoutMillis() &&
       readyRoutes.length > 0
     ) {
       const routes = [...this.selector.routes];

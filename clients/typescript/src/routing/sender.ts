@@ -2,18 +2,21 @@
 import type { Cluster } from "../cluster/cluster.js";
 import type { AdmissionQueue } from "../gateway/admission-queue.js";
 import type { Envelope, Outbox } from "../gateway/outbox.js";
+import { Hedger, type Hedges, PROMISED_LATENCY_MILLIS } from "./hedger.js";
 import type { LoadMonitor } from "./load-monitor.js";
 import type { ReceiptStreams } from "./receipt-streams.js";
 import type { RouteSelector } from "./route-selector.js";
 import type { Route } from "./route.js";
 import type { SentEnvelopes } from "./sent-envelopes.js";
-import type { TimeoutEstimator } from "./timeout-estimator.js";
+import { SHORTAGE_TIMEOUT_MILLIS, type TimeoutEstimator } from "./timeout-estimator.js";
 
 const MAX_REQUEST_COST = 1 << 20;
 const MAX_REQUEST_ENVELOPES = 1024;
 /** After each such wait, twice as many links are asked. */
 export const HEDGE_MILLIS = 100;
 const OVERLOAD_HEDGE_MILLIS = 200;
+/** For further copies, this many links are asked in each such wait. */
+const HEDGE_REQUEST_COUNT = 2;
 const COST_PER_FURTHER_REQUEST = 16 << 10;
 /** A slower grant shows a shortage, in which overdue instructions would delay timely ones. It is also half a grant's lifetime. */
 const QUICK_GRANT_MILLIS = 500;
@@ -28,6 +31,7 @@ export class Sender {
   /** The creditMillis of the credit against which instructions were last numbered. */
   private readonly admittedMillis = new WeakMap<Route, number>();
   private distrustEndMillis = -Infinity;
+  private readonly hedger: Hedger;
 
   constructor(
     private readonly cluster: Cluster,
@@ -39,26 +43,20 @@ export class Sender {
     private readonly timeouts: TimeoutEstimator,
     private readonly receiptStreams: ReceiptStreams,
     private readonly describeAccepted: () => { count: number; freeSequenceCount: number },
-  ) {}
+  ) {
+    this.hedger = new Hedger(cluster, sentEnvelopes, selector, timeouts);
+  }
 
   /** The time for which something has waited, and nothing could be sent. */
   getBlockedMillis(nowMillis: number): number {
     return nowMillis - (this.blockedSinceMillis ?? nowMillis);
   }
 
-  computeTimeoutMillis(nowMillis: number): number {
-    const { routes } = this.selector;
-    const standingCount = [...routes].filter((route) => route.hasStandingCredit()).length;
-    return this.timeouts.computeTimeoutMillis(
-      this.load.isOverloaded(nowMillis) || 2 * standingCount < routes.size,
-      this.batchMillis,
-    );
-  }
-
-  sendEnvelopes(readyRoutes: Route[], nowMillis: number): void {
+  /** @param silenceMillis how long instructions have been open without any receipt */
+  sendEnvelopes(readyRoutes: Route[], nowMillis: number, silenceMillis: number): void {
     // A censor with unlimited credit would otherwise take every resend before an honest validator has granted any.
     const waitMillis = this.sentEnvelopes.dueCost > 0 ? 0 : nowMillis - this.admission.findOldestArrivalMillis();
-    const grantTimeoutMillis = (this.load.isOverloaded(nowMillis) ? 4 : 1) * this.computeTimeoutMillis(nowMillis);
+    const grantTimeoutMillis = this.computeGrantTimeoutMillis(nowMillis);
     // A status call and a request precede a grant. The bound keeps a liar's slow status from delaying the fallback.
     const roundTripsMillis = 2 * Math.max(0, ...[...this.selector.routes].map((route) => route.roundTripMillis));
     const hasTimedOut =
@@ -76,8 +74,20 @@ export class Sender {
     }
     const mayRequest = nowMillis >= this.nextRequestMillis;
     let hasSent = false;
-    for (const route of routes.filter((candidate) => mayRequest || candidate.hasGrant(nowMillis))) {
-      hasSent = this.useCredit(route, nowMillis) || hasSent;
+    // After that silence, several links have had each envelope, so the cluster has probably paused.
+    const mayHedge = !this.load.isOverloaded(nowMillis) && silenceMillis < PROMISED_LATENCY_MILLIS;
+    const hedges = this.hedger.assignCopies(
+      mayHedge ? readyRoutes.filter((route) => !this.selector.isFaulty(route, nowMillis)) : [],
+      nowMillis,
+      (route) => this.computeUsableCredit(route, nowMillis),
+    );
+    for (const route of new Set([...routes, ...hedges.envelopesByRoute.keys()])) {
+      const hedgedEnvelopes = hedges.envelopesByRoute.get(route) ?? [];
+      if (mayRequest || route.hasGrant(nowMillis) || hedgedEnvelopes.length > 0) {
+        hasSent =
+          this.useCredit(route, nowMillis, hedgedEnvelopes.slice(0, MAX_REQUEST_ENVELOPES), routes.includes(route)) ||
+          hasSent;
+      }
     }
     for (const route of this.selector.routes) {
       if (route.hasGrant(nowMillis) && !this.isHoldingGrant(route, nowMillis)) {
@@ -90,10 +100,19 @@ export class Sender {
     if (waitingCost > 0 && mayRequest) {
       hasSent = this.requestCredit(routes, waitingCost, nowMillis) || hasSent;
     }
+    this.requestHedgeCredit(hedges, nowMillis);
     if (hasSent && mayRequest) {
       this.nextRequestMillis =
         nowMillis + Math.max(this.batchMillis, this.load.computeRequestIntervalMillis(nowMillis));
     }
+  }
+
+  /** The time that the other routes have to grant credit, before an avoided one is used. */
+  private computeGrantTimeoutMillis(nowMillis: number): number {
+    const { routes } = this.selector;
+    const hasShortage = 2 * [...routes].filter((route) => route.hasStandingCredit()).length <= routes.size;
+    const timeoutMillis = Math.max(this.timeouts.computeTimeoutMillis(), hasShortage ? SHORTAGE_TIMEOUT_MILLIS : 0);
+    return (this.load.isOverloaded(nowMillis) ? 4 : 1) * timeoutMillis;
   }
 
   /** The cost that waits to be sent, and can no longer be refused. */
@@ -123,7 +142,11 @@ export class Sender {
   }
 
   private computeRoom(route: Route, nowMillis: number): number {
-    return this.selector.computeRoom(route, this.load.isOverloaded(nowMillis) || this.load.isSurge(nowMillis));
+    return this.selector.computeRoom(
+      route,
+      this.load.isOverloaded(nowMillis) || this.load.isSurge(nowMillis),
+      this.load.computeArrivalCost(nowMillis, 2_000),
+    );
   }
 
   private computeUsableCredit(route: Route, nowMillis: number): number {
@@ -146,11 +169,12 @@ export class Sender {
   }
 
   /** Returns true if it has sent an envelope. */
-  private useCredit(route: Route, nowMillis: number): boolean {
+  private useCredit(route: Route, nowMillis: number, hedgedEnvelopes: Envelope[], takesOthers: boolean): boolean {
     let credit = this.computeUsableCredit(route, nowMillis);
     if (credit <= 0 || this.isHoldingGrant(route, nowMillis)) {
       return false;
     }
+    credit = takesOthers ? credit - hedgedEnvelopes.reduce((sum, envelope) => sum + envelope.cost, 0) : 0;
     const includesOverdue =
       route.hasStandingCredit() ||
       (route.getStatement(nowMillis) !== "OVERLOADED" && route.grantDelayMillis <= QUICK_GRANT_MILLIS);
@@ -164,11 +188,11 @@ export class Sender {
       return false;
     }
     const dueEnvelopes = this.sentEnvelopes.listDueEnvelopes();
-    const dueMillis = nowMillis + this.computeTimeoutMillis(nowMillis) + route.roundTripMillis;
-    const envelopes: Envelope[] = [];
+    const envelopes = [...hedgedEnvelopes];
+    hedgedEnvelopes.forEach((envelope) => this.sentEnvelopes.addCopy(envelope, route, nowMillis));
     while (credit > 0 && envelopes.length < MAX_REQUEST_ENVELOPES && this.computeAcceptedCost() > 0) {
-      const envelope = dueEnvelopes[envelopes.length] ?? this.outbox.signNextEnvelope(credit);
-      this.sentEnvelopes.addCopy(envelope, route, nowMillis, dueMillis);
+      const envelope = dueEnvelopes[envelopes.length - hedgedEnvelopes.length] ?? this.outbox.signNextEnvelope(credit);
+      this.sentEnvelopes.addCopy(envelope, route, nowMillis);
       envelopes.push(envelope);
       credit -= envelope.cost;
     }
@@ -179,7 +203,7 @@ export class Sender {
         waitingCost >= COST_PER_FURTHER_REQUEST && credit <= 0 && this.computeRoom(route, nowMillis) > 0;
       const requestedCost = asksAgain ? this.load.computeRequestCost(nowMillis, waitingCost) : 0;
       route.sendRequest(envelopes, requestedCost, asksAgain && this.computeAcceptedCost() > 0);
-      if (dueEnvelopes.length > 0) {
+      if (dueEnvelopes.length + hedgedEnvelopes.length > 0) {
         this.receiptStreams.watchLink(route.link);
       }
     }
@@ -192,7 +216,7 @@ export class Sender {
       (route) => this.computeRoom(route, nowMillis) > 0 && this.computeUsableCredit(route, nowMillis) <= 0,
     );
     const statements = [...this.selector.routes]
-      .filter((route) => !this.selector.isOvertaken(route, nowMillis) || route.getStatement(nowMillis) === "OVERLOADED")
+      .filter((route) => !this.selector.isFaulty(route, nowMillis) || route.getStatement(nowMillis) === "OVERLOADED")
       .flatMap((route) => route.getStatement(nowMillis) ?? []);
     if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
       const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);
@@ -203,12 +227,26 @@ export class Sender {
       const lacksLinks =
         this.selector.routes.size < this.selector.computeWarmLinkCount() &&
         nowMillis - oldestMillis < MAX_LINK_WAIT_MILLIS;
-      this.load.recordWait(nowMillis, nowMillis - oldestMillis, statements, isRefuted || lacksLinks);
+      this.load.recordWait(
+        nowMillis,
+        nowMillis - oldestMillis,
+        statements,
+        isRefuted || lacksLinks || this.selector.isAwaitingTrial(nowMillis),
+      );
     }
     const requestedCost = this.load.computeRequestCost(nowMillis, waitingCost);
     const askedRoutes = this.selectAskedRoutes(lackingRoutes, waitingCost, nowMillis);
     askedRoutes.forEach((route) => route.sendRequest([], requestedCost, this.computeAcceptedCost() > 0));
     return askedRoutes.length > 0;
+  }
+
+  private requestHedgeCredit({ blockedCost, blockedRoutes }: Hedges, nowMillis: number): void {
+    const routes = [...blockedRoutes].filter((route) => this.computeRoom(route, nowMillis) > 0);
+    const candidates = routes.filter((route) => route.requestMillis === undefined);
+    const openCount = routes.filter((route) => nowMillis - (route.requestMillis ?? -Infinity) < HEDGE_MILLIS).length;
+    for (const route of candidates.slice(0, Math.max(0, HEDGE_REQUEST_COUNT - openCount))) {
+      route.sendRequest([], this.load.computeRequestCost(nowMillis, blockedCost), true);
+    }
   }
 
   private selectAskedRoutes(routes: Route[], waitingCost: number, nowMillis: number): Route[] {

@@ -23,6 +23,8 @@ export class FakeCluster {
   maxBlockEntries = Infinity;
   /** Each block costs real time for its signature. */
   idleBlockIntervalMillis = 4_000;
+  /** Returns the time from a block's timestamp to its certificate. It must grow no faster than the clock. */
+  getDecisionMillis = () => 0;
   private lastBlockMillis = 0;
 
   constructor(
@@ -63,7 +65,7 @@ export class FakeCluster {
   }
 
   getBlockTime(): number {
-    return 1_000_000 + Math.floor(this.clock.getMillis());
+    return 1_000_000 + Math.floor(this.clock.getMillis() - this.getDecisionMillis());
   }
 
   /** Makes f validators faulty, from firstIndex on. They are the nearest, so that clients prefer them. */

@@ -320,9 +320,7 @@ test("leaves a validator that states LAGGING, also for its receipts", async (con
   assert.ok(getMaxLatency(await offerLoad(cluster, gateway, 5, 1)) < 400);
 });
 
-const AVOIDANCE_ISSUE = "docs/known-issues.md: an overtaken validator gets no trial envelope before a refusal";
-
-test("refuses nothing while a validator that was late once is idle", { todo: AVOIDANCE_ISSUE }, async (context) => {
+test("refuses nothing while a validator that was late once is idle", async (context) => {
   const { cluster, gateway, setSupply } = await openWarmGateway(context, 4);
   const home = cluster.validators[0]!;
   // Other links deliver later envelopes before the first one times out.

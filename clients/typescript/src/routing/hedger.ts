@@ -1,0 +1,104 @@
+/** Further copies of the envelopes that only unproven links have: rule 12 of docs/flow-control.md. */
+import type { Cluster } from "../cluster/cluster.js";
+import type { Envelope } from "../gateway/outbox.js";
+import type { RouteSelector } from "./route-selector.js";
+import type { Route } from "./route.js";
+import type { Copy, SentEnvelopes } from "./sent-envelopes.js";
+import type { TimeoutEstimator } from "./timeout-estimator.js";
+
+/** The age at which an envelope gets its second copy. */
+const FIRST_AGE_MILLIS = 750;
+/** A receipt or a proof cancels the later copies. */
+const STAGGER_MILLIS = 250;
+const MAX_COPY_COUNT = 4;
+export const PROMISED_LATENCY_MILLIS = 3_000;
+/** The copies of one scan share their requests. */
+const SCAN_INTERVAL_MILLIS = 50;
+
+export interface Hedges {
+  envelopesByRoute: Map<Route, Envelope[]>;
+  /** The cost of the copies for which no route has credit. */
+  blockedCost: number;
+  /** The routes that could take those, in the order of preference. */
+  blockedRoutes: Set<Route>;
+}
+
+export class Hedger {
+  private nextScanMillis = -Infinity;
+  private sample: { envelope: Envelope; endMillis: number } | undefined;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly sentEnvelopes: SentEnvelopes,
+    private readonly selector: RouteSelector,
+    private readonly timeouts: TimeoutEstimator,
+  ) {}
+
+  /** @param routes those that may get a copy now */
+  assignCopies(routes: Route[], nowMillis: number, computeCredit: (route: Route) => number): Hedges {
+    const hedges: Hedges = { envelopesByRoute: new Map(), blockedCost: 0, blockedRoutes: new Set() };
+    if (
+      routes.length === 0 ||
+      (nowMillis < this.nextScanMillis && !routes.some((route) => route.hasGrant(nowMillis)))
+    ) {
+      return hedges;
+    }
+    this.nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
+    const provenRoutes = new Set([...this.selector.routes].filter((route) => this.selector.isProven(route, nowMillis)));
+    const hasProvenRoute = routes.some((route) => provenRoutes.has(route));
+    let credits: Map<Route, number> | undefined;
+    for (const { envelope, startMillis, copies } of this.sentEnvelopes.listFlights(nowMillis - FIRST_AGE_MILLIS)) {
+      if (
+        !needsCopy(copies, nowMillis - startMillis, provenRoutes, hasProvenRoute) ||
+        this.tryReserveSample(envelope, copies, nowMillis)
+      ) {
+        continue;
+      }
+      credits ??= new Map(this.shuffleRoutes(routes, nowMillis).map((route) => [route, computeCredit(route)]));
+      const candidates = [...credits.keys()].filter((route) => copies.every((copy) => copy.route !== route));
+      const route = candidates.find((candidate) => credits!.get(candidate)! > 0);
+      if (route === undefined) {
+        hedges.blockedCost += envelope.cost;
+        candidates.forEach((candidate) => hedges.blockedRoutes.add(candidate));
+      } else {
+        credits.set(route, credits.get(route)! - envelope.cost);
+        const envelopes = hedges.envelopesByRoute.get(route) ?? [];
+        envelopes.push(envelope);
+        hedges.envelopesByRoute.set(route, envelopes);
+      }
+    }
+    return hedges;
+  }
+
+  /** Until copies can be judged, one envelope at a time keeps its only copy for a whole timeout. */
+  private tryReserveSample(envelope: Envelope, copies: Copy[], nowMillis: number): boolean {
+    if (this.timeouts.canJudgeCopies() || copies.length > 1 || copies[0]!.isLate) {
+      return false;
+    }
+    if (nowMillis >= (this.sample?.endMillis ?? -Infinity)) {
+      this.sample = { envelope, endMillis: copies[0]!.sentMillis + this.timeouts.computeTimeoutMillis() };
+    }
+    return this.sample!.envelope === envelope;
+  }
+
+  /** The proven routes, the others at random, because liars may be the nearest, and then the avoided ones. */
+  private shuffleRoutes(routes: Route[], nowMillis: number): Route[] {
+    const remaining = [...routes];
+    const shuffled = routes.flatMap(() =>
+      remaining.splice(remaining.indexOf(this.cluster.selectRandom(remaining)!), 1),
+    );
+    const computeRank = (route: Route) =>
+      this.selector.isAvoided(route, nowMillis) ? 2 : this.selector.isProven(route, nowMillis) ? 0 : 1;
+    return shuffled.sort((left, right) => computeRank(left) - computeRank(right));
+  }
+}
+
+function needsCopy(copies: Copy[], ageMillis: number, provenRoutes: Set<Route>, hasProvenRoute: boolean): boolean {
+  const heldCopies = copies.filter((copy) => !copy.isLost);
+  const dueCount = Math.min(MAX_COPY_COUNT, 2 + Math.floor((ageMillis - FIRST_AGE_MILLIS) / STAGGER_MILLIS));
+  return (
+    ageMillis < PROMISED_LATENCY_MILLIS &&
+    heldCopies.length < dueCount + (hasProvenRoute ? 1 : 0) &&
+    !heldCopies.some((copy) => provenRoutes.has(copy.route))
+  );
+}

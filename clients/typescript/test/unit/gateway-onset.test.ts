@@ -1,0 +1,28 @@
+/** Many gateways when the cluster becomes slower, with and without censors. test/measure-onset.ts has larger runs. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { type OnsetScenario, STANDARD_SCENARIO, measureOnset } from "../support/fault-onset.js";
+
+const CENSOR_SCENARIOS: Record<string, Partial<OnsetScenario>> = {
+  "f validators censor": {},
+  "f validators censor, and the delay precedes the blocks' timestamps": { decisionShare: 0.2, gatewayCount: 24 },
+  "f validators censor gateways that rarely pay": { ratesPerSecond: [0.5], gatewayCount: 36 },
+};
+
+for (const [description, overrides] of Object.entries(CENSOR_SCENARIOS)) {
+  test(`keeps its p99 within 3 s when the latency rises to 1.4 s and ${description}`, async () => {
+    const { windows } = await measureOnset({ ...STANDARD_SCENARIO, gatewayCount: 12, windowCount: 1, ...overrides });
+    assert.ok(windows[0]!.p99Millis <= 3_000 && windows[0]!.refusedCount === 0, JSON.stringify(windows));
+  });
+}
+
+for (const [onsetLatencyMillis, windowCount, maxDuplicatePercent] of [
+  [1_400, 2, 1],
+  [2_500, 3, 15],
+] as const) {
+  test(`stops resending to validators that have slowed down to onsetLatencyMillis=${onsetLatencyMillis}`, async () => {
+    const scenario = { ...STANDARD_SCENARIO, gatewayCount: 6, faults: {}, onsetLatencyMillis, windowCount };
+    const { windows } = await measureOnset(scenario);
+    assert.ok(windows.at(-1)!.duplicatePercent <= maxDuplicatePercent, JSON.stringify(windows));
+  });
+}

@@ -1,5 +1,10 @@
 package org.nauset.consensus.acknowledgement;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.nauset.consensus.message.StagingDemand;
+import org.nauset.consensus.staging.StagingMode;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,12 +34,15 @@ import org.nauset.consensus.staging.VoteSender;
 import org.nauset.protocol.encoding.Digest;
 
 /**
- * The policy from protocol version 5 on: a unit that is not small is linkable only once a quorum has confirmed its staged payload or,
- * failing that, the unit itself. See docs/protocol.md#staged-payloads and journal/staged-payloads.md.
+ * The policy from protocol version 5 on. While staging is enforced, a unit that is not small is linkable only once a quorum has confirmed its
+ * staged payload or, failing that, the unit itself. Otherwise it is also linkable once it has passed a pacer. See docs/protocol.md#staged-payloads and journal/staged-payloads.md.
  */
 public final class ConfirmedParents implements ParentPolicy {
     /** In a {@link SenderWindows window}, a full unit counts as so many. Honest validators send few that are not confirmed. */
     private static final int FULL_UNIT_WEIGHT = 4;
+
+    /** If unstaged units would wait this long for the pacer, this validator demands staging. */
+    private static final long MAX_PACING_MILLIS = 150;
 
     /** Peers may have had units of so many further rounds when this validator stopped. */
     private static final int RESTART_ROUND_COUNT = 2;
@@ -67,6 +75,9 @@ public final class ConfirmedParents implements ParentPolicy {
     private final Callbacks callbacks;
     private final VoteSender sender;
     private final PayloadPacer pacer;
+    private final PayloadPacer unstagedPacer;
+    private final Deque<UnstagedUnit> pacedUnits = new ArrayDeque<>();
+    private final StagingMode mode;
     private final StagedPayloads payloads;
     private final StagingLimits limits;
     private final LinkableUnits linkableUnits;
@@ -90,13 +101,19 @@ public final class ConfirmedParents implements ParentPolicy {
         this.history = history;
         this.callbacks = callbacks;
         sender = new VoteSender(context);
-        pacer = new PayloadPacer(context, registry, callbacks::isChecking);
+        pacer = PayloadPacer.createForVotes(context, registry, callbacks::isChecking);
+        unstagedPacer = PayloadPacer.createForUnstagedUnits(context, registry);
+        mode = new StagingMode(context, graph);
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
         windows = new SenderWindows(context, history);
         stalls = new StallTimer(context, graph, linkableUnits, new StallListener());
         votes = new SlotTable<>(context.getValidatorCount());
+    }
+
+    public StagingMode getMode() {
+        return mode;
     }
 
     public StagedPayloads getPayloads() {
@@ -123,6 +140,7 @@ public final class ConfirmedParents implements ParentPolicy {
         UnitState state =
                 new UnitState(unit, new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount()), false, false);
         PayloadCost cost = PayloadCost.computeForUnit(unit);
+        mode.recordAdmittedUnit(unit);
         if (limits.isSmall(cost) || unit.isCertified()) {
             linkableUnits.addUnit(state);
             callbacks.handleReleasedUnit(unit, false);
@@ -140,9 +158,16 @@ public final class ConfirmedParents implements ParentPolicy {
                         : StagedPayloads.computeStagedDigest(graph.loadUnit(unit)));
         votes.addValue(unit.getReference().round(), vote.getCreator(), vote);
         deferredUnits.add(vote);
-        claimConfirmation(vote);
+        vote.isUnenforced = !mode.isEnforcedEverywhere(unit.getReference());
+        if (vote.isUnenforced) {
+            context.ports().tracer().recordUnenforcedUnit(unit.getReference());
+        }
+        if (payloads.hasSlots()) {
+            claimConfirmation(vote);
+        }
         if (state.isDeferred) {
             windows.chargeUnit(state, computeWeight(cost));
+            paceIfUnenforced(vote);
         }
         if (vote.getCreator() == context.getOwnIndex()
                 || context.cluster().getParameters().gcDepth() < AcknowledgementHandler.MIN_GC_DEPTH
@@ -157,6 +182,7 @@ public final class ConfirmedParents implements ParentPolicy {
             case StagedPayload message -> payloads.handlePayload(peer, message, verified.getPayload());
             case StagedUnit message -> payloads.handleUnit(peer, message);
             case PayloadRequest request -> payloads.handleRequest(peer, request);
+            case StagingDemand demand -> mode.handleDemand(demand);
             case PayloadVotes message -> handleVotes(peer, message);
             default -> {}
         }
@@ -164,6 +190,7 @@ public final class ConfirmedParents implements ParentPolicy {
 
     @Override
     public void handlePeerConnected(int peer) {
+        mode.handlePeerConnected(peer);
         payloads.repeatVotes(peer);
     }
 
@@ -177,7 +204,8 @@ public final class ConfirmedParents implements ParentPolicy {
             linkableUnits.retryAllUnits();
             windows.releaseCharges();
         }
-        long deadlineMillis = Long.MAX_VALUE;
+        long deadlineMillis = passUnstagedUnits();
+        mode.sendDemandIfDue();
         for (UnitVote vote : List.copyOf(deferredUnits)) {
             deadlineMillis = Math.min(deadlineMillis, queryIfDue(vote));
         }
@@ -199,13 +227,19 @@ public final class ConfirmedParents implements ParentPolicy {
         votes.removeBelow(graph.getFloor());
         payloads.closeSlots();
         pacer.releaseCharges();
+        unstagedPacer.releaseCharges();
     }
 
     @Override
     public PeerMessage createUnitMessage(int peer, AdmittedUnit unit, List<Digest> strongParentDigests) {
-        return limits.isSmall(PayloadCost.computeForUnit(unit))
-                ? new UnitMessage(strongParentDigests, graph.loadUnit(unit))
-                : payloads.createUnitMessage(peer, unit, strongParentDigests);
+        UnitVote vote = votes.findValue(unit.getReference(), UnitVote::getReference);
+        if (vote != null && vote.confirmation != StagedPayloads.Confirmation.NONE) {
+            return payloads.createUnitMessage(peer, unit, strongParentDigests);
+        }
+        if (vote != null) {
+            mode.recordRelayedUnit(unit, ++vote.relayedCount);
+        }
+        return new UnitMessage(strongParentDigests, graph.loadUnit(unit));
     }
 
     @Override
@@ -264,6 +298,36 @@ public final class ConfirmedParents implements ParentPolicy {
         }
     }
 
+    /** A lagging validator admits many rounds at once, and its links come too late to matter. */
+    private void paceIfUnenforced(UnitVote vote) {
+        if (mode.isEnforced(vote.getReference())) {
+            return;
+        }
+        if (isLagging()) {
+            releaseUnit(vote);
+            return;
+        }
+        UnstagedUnit unit = new UnstagedUnit(vote, passed -> {
+            if (!mode.isEnforced(passed.getReference())) {
+                releaseUnit(passed);
+            }
+        });
+        pacedUnits.add(unit);
+        unstagedPacer.addPayload(unit);
+        unstagedPacer.passDuePayloads();
+    }
+
+    /** Returns when to call it again. */
+    private long passUnstagedUnits() {
+        long deadlineMillis = unstagedPacer.passDuePayloads();
+        pacedUnits.removeIf(unit -> !unit.needsVote());
+        if (!pacedUnits.isEmpty() && unstagedPacer.computeBacklogMillis() > MAX_PACING_MILLIS) {
+            mode.recordExcessVolume();
+            pacedUnits.forEach(unit -> mode.recordSuspect(unit.vote().getReference()));
+        }
+        return deadlineMillis;
+    }
+
     private void releaseUnit(UnitVote vote) {
         if (deferredUnits.remove(vote)) {
             vote.confirmOnQuery();
@@ -279,7 +343,7 @@ public final class ConfirmedParents implements ParentPolicy {
             return Long.MAX_VALUE;
         }
         if (context.getNowMillis() >= vote.getQueryMillis()) {
-            if (vote.getReference().round() <= restartRound) {
+            if (vote.isUnenforced || vote.getReference().round() <= restartRound) {
                 vote.startPacing(pacer);
             }
             vote.sendQuery(context.getNowMillis());
@@ -289,15 +353,18 @@ public final class ConfirmedParents implements ParentPolicy {
 
     private final class StallListener implements StallTimer.Listener {
         @Override
-        public boolean isReusing(UnitState state) {
+        public boolean mayBeLinkedElsewhere(UnitState state) {
             UnitVote vote = findVote(state);
-            return vote != null && vote.confirmation == StagedPayloads.Confirmation.USED;
+            return vote != null && ((vote.isUnenforced && !mode.isWithholder(vote.getCreator())) || vote.confirmation == StagedPayloads.Confirmation.USED);
         }
 
         @Override
-        public void releaseReusingUnit(UnitState state) {
-            payloads.penalizeCreator(state.getReference().creator());
-            releaseUnit(Objects.requireNonNull(findVote(state)));
+        public void releaseNeededUnit(UnitState state) {
+            UnitVote vote = Objects.requireNonNull(findVote(state));
+            if (vote.confirmation == StagedPayloads.Confirmation.USED) {
+                payloads.penalizeCreator(vote.getCreator());
+            }
+            releaseUnit(vote);
         }
 
         @Override

@@ -60,7 +60,7 @@ final class NeededUnits {
         expectationEndMillis = Math.min(expectationEndMillis, nowMillis + EXPECTATION_MILLIS);
         if (nowMillis >= searchMillis) {
             searchMillis = nowMillis + SEARCH_INTERVAL_MILLIS;
-            if (!isUnitExpected()) {
+            if (!linkableUnits.isUnitExpected()) {
                 findDeferredUnits(isReleasable).forEach(linkableUnits::releaseUnit);
             } else if (nowMillis >= expectationEndMillis) {
                 // Otherwise two flooders that the other liars link would make every round wait for the slowest honest
@@ -79,12 +79,5 @@ final class NeededUnits {
     private List<UnitState> findDeferredUnits(Predicate<UnitState> filter) {
         return new QuorumSearch(context, linkableUnits, filter)
                 .findDeferredUnits(Math.max(quorumRound, graph.getCertifiedHeight()) + 1, graph.getQuorumRound());
-    }
-
-    /** True if a creator of the linkable quorum has not delivered its next unit. */
-    private boolean isUnitExpected() {
-        return IntStream.range(0, context.getValidatorCount())
-                .anyMatch(creator -> graph.getNewestRound(creator) == quorumRound
-                        && linkableUnits.hasLinkableUnit(quorumRound, creator));
     }
 }

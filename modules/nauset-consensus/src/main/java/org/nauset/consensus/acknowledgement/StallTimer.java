@@ -7,10 +7,10 @@ import org.nauset.consensus.dag.UnitGraph;
 
 /** Selects the unconfirmed units that get an exception, by how long no round has had a linkable quorum. */
 final class StallTimer {
-    /** Of two units with one payload, each honest validator links the one that it admits first, and so can need the other. */
-    private static final long REUSE_MILLIS = 100;
+    /** After this time, a round gets the units that another honest validator may have linked without a confirmation. */
+    private static final long RELEASE_MILLIS = 100;
 
-    /** Longer than a slow host's round. Otherwise liars' unstaged units, which others must fetch, would keep the rounds that slow. */
+    /** If no slower validator's unit is expected. Otherwise liars' unstaged units, which others must fetch, would keep the rounds that slow. */
     private static final long NEEDED_VOTE_MILLIS = 700;
 
     /** Liveness needs the vote for a unit that only another validator waits for. */
@@ -20,9 +20,9 @@ final class StallTimer {
 
     /** What happens to a unit. */
     interface Listener {
-        boolean isReusing(UnitState state);
+        boolean mayBeLinkedElsewhere(UnitState state);
 
-        void releaseReusingUnit(UnitState state);
+        void releaseNeededUnit(UnitState state);
 
         void startVote(UnitState state);
 
@@ -52,14 +52,14 @@ final class StallTimer {
         if (linkableUnits.getQuorumRound() > quorumRound || !hasDeferredUnits) {
             quorumRound = linkableUnits.getQuorumRound();
             startMillis = nowMillis;
-            pollMillis = nowMillis + REUSE_MILLIS;
+            pollMillis = nowMillis + RELEASE_MILLIS;
         }
         if (nowMillis >= pollMillis) {
             pollMillis = nowMillis + POLL_INTERVAL_MILLIS;
-            findNeededUnits(listener::isReusing).forEach(listener::releaseReusingUnit);
+            findNeededUnits(listener::mayBeLinkedElsewhere).forEach(listener::releaseNeededUnit);
             if (nowMillis >= startMillis + ANY_VOTE_MILLIS) {
                 listener.startAllVotes();
-            } else if (nowMillis >= startMillis + NEEDED_VOTE_MILLIS) {
+            } else if (nowMillis >= startMillis + NEEDED_VOTE_MILLIS && !linkableUnits.isUnitExpected()) {
                 findNeededUnits(_ -> true).forEach(listener::startVote);
             }
         }

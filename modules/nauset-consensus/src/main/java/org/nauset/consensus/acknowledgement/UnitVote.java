@@ -30,6 +30,15 @@ final class UnitVote implements PacedPayload {
     final Digest stagedDigest;
     StagedPayloads.Confirmation confirmation = StagedPayloads.Confirmation.NONE;
 
+    /** The unit has passed the pacer as an {@link UnstagedUnit}. */
+    boolean isPassed;
+
+    /** At its admission, some honest validator may not have enforced staging for the unit. */
+    boolean isUnenforced;
+
+    /** How often this validator has sent the whole unit to a peer. */
+    int relayedCount;
+
     private final int ownIndex;
     private final UnitGraph graph;
     private final VoteSender sender;

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.ControlRecord;
 import org.nauset.protocol.unit.Unit;
 
-/** Decides which own unit gets which envelopes, and broadcasts units and payloads. The epoch's protocol version selects the subclass. */
+/** Decides which own unit gets which envelopes, and broadcasts units and payloads. */
 public abstract class PayloadSender {
     /**
      * The own unit that is being created.

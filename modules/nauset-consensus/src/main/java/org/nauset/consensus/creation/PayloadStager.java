@@ -21,7 +21,7 @@ import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
 
 /**
- * From protocol version 5 on, sends each payload that is not small ahead of its unit, and gives it to a unit once a quorum has confirmed it.
+ * Sends each payload that is not small ahead of its unit, and gives it to a unit once a quorum has confirmed it.
  * Contents enter units in the order in which they have left the queue. See docs/protocol.md#staged-payloads.
  */
 public final class PayloadStager extends PayloadSender {
@@ -249,8 +249,7 @@ public final class PayloadStager extends PayloadSender {
                     content.envelopes().stream()
                             .mapToInt(Envelope::getPayloadCount)
                             .sum());
-            boolean isSentAhead = !payloads.getLimits().isSmall(cost)
-                    && context.ports().parentOverride().stagesPayloads();
+            boolean isSentAhead = !payloads.getLimits().isSmall(cost);
             if (!isSentAhead) {
                 // It measures no confirmation, so the delay of an earlier payload would keep the line long.
                 delayUnitCount = Math.min(delayUnitCount, INITIAL_DELAY_UNIT_COUNT);

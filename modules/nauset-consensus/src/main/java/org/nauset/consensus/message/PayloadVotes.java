@@ -22,8 +22,11 @@ public record PayloadVotes(List<Vote> votes) implements PeerMessage {
     /** The key names an admitted unit, and not a staged payload. */
     public static final int UNIT = 0x08;
 
+    /** The creator has not sent the payload to the sender, which fetches it. */
+    public static final int WITHHELD = 0x10;
+
     /** The vote's round follows, because it differs from that of the previous vote. */
-    private static final int ROUND = 0x10;
+    private static final int ROUND = 0x20;
 
     public record Vote(PayloadKey key, int flags) {
         public boolean hasFlag(int flag) {

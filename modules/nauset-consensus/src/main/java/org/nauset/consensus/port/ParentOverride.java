@@ -20,8 +20,13 @@ public interface ParentOverride {
         return false;
     }
 
-    /** False only in the lab: from protocol version 5 on, each payload goes straight into its unit. */
+    /** True only in the lab: from protocol version 5 on, the validator demands staging without a cause. */
+    default boolean demandsStaging() {
+        return false;
+    }
+
+    /** Whether a validator that {@link #ignoresAcknowledgements} stages its payloads. It ignores demands too. */
     default boolean stagesPayloads() {
-        return !ignoresAcknowledgements();
+        return false;
     }
 }

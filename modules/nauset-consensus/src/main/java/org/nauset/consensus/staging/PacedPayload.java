@@ -10,6 +10,11 @@ public interface PacedPayload {
 
     PayloadCost getCost();
 
+    /** True if it probably costs relays, or checks that cannot be made yet. It then uses more of a pool. */
+    default boolean isExpensive() {
+        return false;
+    }
+
     /** Only while {@link #needsVote}. */
     List<Envelope> loadEnvelopes();
 
@@ -19,7 +24,7 @@ public interface PacedPayload {
     /** False once it is closed, or this validator has confirmed it or will not vote. */
     boolean needsVote();
 
-    /** VALID if this validator has found every signature valid, and INVALID if one is not. */
+    /** VALID if this validator has found every signature valid, and otherwise the first other verdict. */
     void recordVerdict(Verdict verdict);
 
     /** It has passed the pacing. */

@@ -22,9 +22,10 @@ import org.nauset.consensus.port.Clock;
  */
 final class PacingStage {
     private static final int MEDIAN_FACTOR = 2;
+    private static final int EXPENSIVE_COST_FACTOR = 4;
 
     /** The pool's unused rate of this time is kept. */
-    private static final long BURST_MILLIS = 250;
+    private static final long BURST_MILLIS = 64;
 
     /** What the pool does with a payload, one at a time. */
     @FunctionalInterface
@@ -41,6 +42,10 @@ final class PacingStage {
             this.payload = payload;
             this.cost = cost;
         }
+
+        long computeShareCost() {
+            return !payload.needsVote() ? 0 : (long) cost * (payload.isExpensive() ? EXPENSIVE_COST_FACTOR : 1);
+        }
     }
 
     private static final class Account {
@@ -53,7 +58,7 @@ final class PacingStage {
         double startTime;
 
         double computeFinishTime() {
-            return startTime + queue.element().cost;
+            return startTime + queue.element().computeShareCost();
         }
     }
 
@@ -62,6 +67,7 @@ final class PacingStage {
     private final ToIntFunction<PayloadCost> costGetter;
     private final long minWindowCost;
     private final double poolCostPerMillisecond;
+    private final boolean limitsExpensiveRate;
     private final PoolWork poolWork;
     private final Consumer<PacedPayload> listener;
     private final List<Account> accounts;
@@ -69,14 +75,20 @@ final class PacingStage {
     private boolean hasChanged;
     private boolean isPoolWorking;
     private double virtualTime;
-    private double poolDueMillis = Double.NEGATIVE_INFINITY;
 
-    /** @param listener receives each added payload that still needs a vote, in each creator's order unless the pool works on one */
+    /** The time up to which the rate of the pool is used. */
+    private double paidMillis = Double.NEGATIVE_INFINITY;
+
+    /**
+     * @param limitsExpensiveRate if false, expensive payloads get only a smaller share. Liars can make every payload count as expensive.
+     * @param listener receives each added payload that still needs a vote, in each creator's order unless the pool works on one
+     */
     PacingStage(
             CoreContext context,
             ToIntFunction<PayloadCost> costGetter,
             long minWindowCost,
             double poolCostPerMillisecond,
+            boolean limitsExpensiveRate,
             PoolWork poolWork,
             Consumer<PacedPayload> listener) {
         clock = context.ports().clock();
@@ -84,6 +96,7 @@ final class PacingStage {
         this.costGetter = costGetter;
         this.minWindowCost = minWindowCost;
         this.poolCostPerMillisecond = poolCostPerMillisecond;
+        this.limitsExpensiveRate = limitsExpensiveRate;
         this.poolWork = poolWork;
         this.listener = listener;
         accounts =
@@ -92,6 +105,9 @@ final class PacingStage {
 
     void addPayload(PacedPayload payload) {
         Account account = accounts.get(payload.getCreator());
+        if (waitingAccounts.isEmpty()) {
+            limitBurst();
+        }
         Charge charge = new Charge(payload, costGetter.applyAsInt(payload.getCost()));
         account.openCharges.add(charge);
         account.openCost += charge.cost;
@@ -123,12 +139,32 @@ final class PacingStage {
         }
         hasChanged = false;
         long nowMillis = clock.getMonotonicMillis();
-        while (!waitingAccounts.isEmpty() && !isPoolWorking && nowMillis >= poolDueMillis) {
-            passThroughPool(
-                    Collections.min(waitingAccounts, Comparator.comparingDouble(Account::computeFinishTime)),
-                    nowMillis);
+        while (!waitingAccounts.isEmpty() && !isPoolWorking) {
+            Account account = Collections.min(waitingAccounts, Comparator.comparingDouble(Account::computeFinishTime));
+            double dueMillis = paidMillis + computeRateCost(account.queue.element()) / poolCostPerMillisecond;
+            if (nowMillis < dueMillis) {
+                return (long) Math.ceil(dueMillis);
+            }
+            passThroughPool(account);
         }
-        return waitingAccounts.isEmpty() || isPoolWorking ? Long.MAX_VALUE : (long) Math.ceil(poolDueMillis);
+        return Long.MAX_VALUE;
+    }
+
+    /** How long the pool needs for the payloads that wait now. */
+    double computeBacklogMillis() {
+        long cost = waitingAccounts.stream()
+                .flatMap(account -> account.queue.stream())
+                .mapToLong(this::computeRateCost)
+                .sum();
+        return cost == 0 ? 0 : paidMillis + cost / poolCostPerMillisecond - clock.getMonotonicMillis();
+    }
+
+    private long computeRateCost(Charge charge) {
+        return limitsExpensiveRate ? charge.computeShareCost() : Math.min(charge.cost, charge.computeShareCost());
+    }
+
+    private void limitBurst() {
+        paidMillis = Math.max(paidMillis, (double) (clock.getMonotonicMillis() - BURST_MILLIS));
     }
 
     private long computeWindowCost() {
@@ -157,19 +193,19 @@ final class PacingStage {
         return false;
     }
 
-    private void passThroughPool(Account account, long nowMillis) {
+    private void passThroughPool(Account account) {
         Charge charge = account.queue.remove();
         if (account.queue.isEmpty()) {
             waitingAccounts.remove(account);
         }
         if (charge.payload.needsVote()) {
-            account.startTime += charge.cost;
+            account.startTime += charge.computeShareCost();
             virtualTime = account.startTime;
-            poolDueMillis =
-                    Math.max(poolDueMillis, (double) (nowMillis - BURST_MILLIS)) + charge.cost / poolCostPerMillisecond;
+            paidMillis += computeRateCost(charge) / poolCostPerMillisecond;
             isPoolWorking = true;
             poolWork.startWork(charge.payload, () -> {
                 isPoolWorking = false;
+                limitBurst();
                 listener.accept(charge.payload);
             });
         }

@@ -21,8 +21,11 @@ public final class PayloadPacer {
     /** The pool carries one full payload in this time: 16 MB/s among 64 validators, which is what a busy creator's 8 Gbit/s can broadcast. */
     private static final double POOL_MILLIS_PER_FULL_PAYLOAD = 32;
 
-    /** Under half of one core. It also paces envelopes whose gateways are not enrolled yet, which cost no check now. */
-    private static final double POOL_ENVELOPES_PER_MILLISECOND = 10;
+    /** More than one worker checks on most hosts. */
+    private static final double CHECKED_ENVELOPES_PER_MILLISECOND = 32;
+
+    /** Under half of one core, if every validator has to check them later. */
+    private static final double UNCHECKED_ENVELOPES_PER_MILLISECOND = 10;
 
     /** About 2 ms of work. */
     private static final int TASK_ENVELOPE_COUNT = 64;
@@ -35,7 +38,16 @@ public final class PayloadPacer {
     private long verifiedSignatureCount;
 
     /** @param isChecking false while this validator checks no signature before it is ordered */
-    public PayloadPacer(CoreContext context, ClientRegistry registry, BooleanSupplier isChecking) {
+    public static PayloadPacer createForVotes(CoreContext context, ClientRegistry registry, BooleanSupplier isChecking) {
+        return new PayloadPacer(context, registry, isChecking, CHECKED_ENVELOPES_PER_MILLISECOND);
+    }
+
+    /** A round may wait for these payloads, so it checks none. */
+    public static PayloadPacer createForUnstagedUnits(CoreContext context, ClientRegistry registry) {
+        return new PayloadPacer(context, registry, () -> false, UNCHECKED_ENVELOPES_PER_MILLISECOND);
+    }
+
+    private PayloadPacer(CoreContext context, ClientRegistry registry, BooleanSupplier isChecking, double poolEnvelopesPerMillisecond) {
         tasks = context.ports().tasks();
         this.registry = registry;
         this.isChecking = isChecking;
@@ -43,7 +55,8 @@ public final class PayloadPacer {
                 context,
                 PayloadCost::envelopeCount,
                 MIN_WINDOW_ENVELOPE_COUNT,
-                POOL_ENVELOPES_PER_MILLISECOND,
+                poolEnvelopesPerMillisecond,
+                /* limitsExpensiveRate= */ true,
                 (payload, completionHandler) -> checkEnvelopes(payload, payload.loadEnvelopes(), completionHandler),
                 PacedPayload::voteHeld);
         byteStage = new PacingStage(
@@ -51,6 +64,7 @@ public final class PayloadPacer {
                 PayloadCost::sizeBytes,
                 MIN_WINDOW_BYTES,
                 context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD,
+                /* limitsExpensiveRate= */ false,
                 (_, completionHandler) -> completionHandler.run(),
                 signatureStage::addPayload);
     }
@@ -70,13 +84,20 @@ public final class PayloadPacer {
         return Math.min(byteStage.passDuePayloads(), signatureStage.passDuePayloads());
     }
 
+    /** How long the payloads that wait now need, unless windows open. */
+    public double computeBacklogMillis() {
+        return Math.max(byteStage.computeBacklogMillis(), signatureStage.computeBacklogMillis());
+    }
+
     public long getVerifiedSignatureCount() {
         return verifiedSignatureCount;
     }
 
     private void checkEnvelopes(PacedPayload payload, List<Envelope> unchecked, Runnable completionHandler) {
         if (unchecked.isEmpty() || !payload.needsVote() || !isChecking.getAsBoolean()) {
-            payload.recordVerdict(unchecked.isEmpty() ? Verdict.VALID : Verdict.UNKNOWN_CLIENT);
+            if (unchecked.isEmpty()) {
+                payload.recordVerdict(Verdict.VALID);
+            }
             completionHandler.run();
             return;
         }

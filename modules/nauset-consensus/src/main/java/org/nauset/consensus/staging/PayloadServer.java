@@ -45,7 +45,10 @@ final class PayloadServer {
         if (slot != null
                 && slot.payload != null
                 && slot.hasPayload(key.digestPrefix())
+                && !slot.servedPeers.get(peer)
+                && (slot.votes.getFlags(peer, key.digestPrefix()) & PayloadVotes.HELD) == 0
                 && tryChargePeer(peer, slot.payload.encoded().getLength())) {
+            slot.servedPeers.set(peer);
             context.ports().network().send(peer, new StagedPayload(key.creator(), key.round(), slot.payload.encoded()));
         }
     }

@@ -1,5 +1,7 @@
 package org.nauset.consensus.staging;
 
+import java.util.BitSet;
+
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.message.PayloadKey;
@@ -35,6 +37,12 @@ final class PayloadSlot {
     /** The first admitted unit that has used the confirmation. */
     @Nullable
     AdmittedUnit unit;
+
+    /** The validators that have had to fetch the payload. */
+    final BitSet fetchers = new BitSet();
+
+    /** The peers to which this validator has sent the payload on request. */
+    final BitSet servedPeers = new BitSet();
 
     boolean isConfirmed;
     boolean isClosed;

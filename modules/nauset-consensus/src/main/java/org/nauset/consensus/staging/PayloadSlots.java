@@ -77,6 +77,10 @@ final class PayloadSlots {
         return null;
     }
 
+    boolean isEmpty() {
+        return slots.getSize() == 0;
+    }
+
     Stream<PayloadSlot> streamOpenSlots() {
         return openSlots.stream();
     }

@@ -51,6 +51,9 @@ public final class StagedPayloads {
     /** A creator whose payload was in two units, or had an invalid signature, gets no vote for so many rounds. */
     private static final int PENALTY_ROUNDS = 4096;
 
+    /** After a withheld payload, or one with unknown gateways, those of its creator count as expensive for so many rounds. */
+    private static final int EXPENSIVE_ROUNDS = 256;
+
     /** What a confirmation means for an admitted unit. */
     public enum Confirmation {
         NONE,
@@ -90,6 +93,7 @@ public final class StagedPayloads {
     // These are by creator.
     private final long[] deliveredRounds;
     private final long[] penaltyEndRounds;
+    private final long[] expensiveEndRounds;
     private final double[] droppedSizes;
 
     /** This validator may have missed the units of payloads up to this round, so they are the only ones that it evicts. */
@@ -116,7 +120,13 @@ public final class StagedPayloads {
         decoder = new StagedUnitDecoder(committee, server);
         deliveredRounds = new long[context.getValidatorCount()];
         penaltyEndRounds = new long[context.getValidatorCount()];
+        expensiveEndRounds = new long[context.getValidatorCount()];
         droppedSizes = new double[context.getValidatorCount()];
+    }
+
+    /** False if nothing has been staged recently. */
+    public boolean hasSlots() {
+        return !slots.isEmpty();
     }
 
     public StagingLimits getLimits() {
@@ -269,6 +279,10 @@ public final class StagedPayloads {
         return fetcher.getRequestCount();
     }
 
+    private void markExpensive(int creator) {
+        expensiveEndRounds[creator] = graph.getQuorumRound() + EXPENSIVE_ROUNDS;
+    }
+
     private boolean isPenalized(int creator) {
         return graph.getQuorumRound() < penaltyEndRounds[creator];
     }
@@ -319,15 +333,24 @@ public final class StagedPayloads {
     }
 
     private void addVote(PayloadSlot slot, int voter, Digest digestPrefix, int flags) {
+        if ((flags & PayloadVotes.WITHHELD) != 0) {
+            slot.fetchers.set(voter);
+            // A few validators are always slow, or have lost a connection.
+            if (slot.fetchers.cardinality() > context.cluster().getCommittee().getFaultBound() / 3) {
+                markExpensive(slot.creator);
+            }
+        }
         if (slot.votes.addVote(voter, digestPrefix, flags)) {
+            int ownFlags = PayloadVotes.CONFIRMED;
             if (!slot.hasPayload(digestPrefix) && !callbacks.isLagging()) {
                 long deliveredRound = deliveredRounds[slot.creator];
                 boolean isInFlight =
                         deliveredRound < slot.round && deliveredRound >= slot.round - MAX_DELIVERY_GAP_ROUNDS;
                 fetcher.addFetch(
                         slot.createKey(digestPrefix), slot.votes.copyHolders(), isInFlight ? COPY_TIMEOUT_MILLIS : 0);
+                ownFlags |= isInFlight ? 0 : PayloadVotes.WITHHELD;
             }
-            addOwnVote(slot, digestPrefix, PayloadVotes.CONFIRMED);
+            addOwnVote(slot, digestPrefix, ownFlags);
         } else if (!slot.isConfirmed && slot.votes.hasQuorum()) {
             slot.isConfirmed = true;
             callbacks.handleConfirmedPayload(slot.creator);
@@ -398,6 +421,11 @@ public final class StagedPayloads {
         }
 
         @Override
+        public boolean isExpensive() {
+            return graph.getQuorumRound() < expensiveEndRounds[slot.creator];
+        }
+
+        @Override
         public boolean isOpen() {
             return !slot.isClosed;
         }
@@ -413,6 +441,8 @@ public final class StagedPayloads {
                 slot.checkedDigest = digest;
             } else if (verdict == Verdict.INVALID) {
                 penalizeCreator(slot.creator);
+            } else {
+                markExpensive(slot.creator);
             }
         }
 

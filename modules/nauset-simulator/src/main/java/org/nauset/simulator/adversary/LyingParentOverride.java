@@ -23,6 +23,11 @@ record LyingParentOverride(ParentOverride honestOverride, Supplier<List<Byzantin
     }
 
     @Override
+    public boolean demandsStaging() {
+        return honestOverride.demandsStaging();
+    }
+
+    @Override
     public boolean stagesPayloads() {
         return activeBehaviors.get().stream().allMatch(ByzantineBehavior::stagesPayloads);
     }

@@ -104,6 +104,11 @@ final class LiarPayloadMonitor implements CoreTracer {
     }
 
     @Override
+    public void recordUnenforcedUnit(UnitReference unit) {
+        unstagedUnits.remove(unit);
+    }
+
+    @Override
     public void recordLinkableUnit(UnitReference unit) {
         if (unstagedUnits.remove(unit) != null) {
             checkCondition(

@@ -1,5 +1,7 @@
 package org.nauset.simulator.scripted;
 
+import org.nauset.consensus.message.StagedUnit;
+
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -84,6 +86,8 @@ final class ByzantinePeer implements NetworkEndpoint {
     public void handleMessage(int peerIndex, VerifiedMessage message) {
         if (message.getMessage() instanceof UnitMessage unit) {
             recordUnit(unit);
+        } else if (message.getMessage() instanceof StagedUnit staged) {
+            recordUnit(new UnitMessage(List.of(), new Unit(staged.header(), Bytes.EMPTY)));
         }
         responder.accept(peerIndex, message.getMessage());
     }

@@ -53,6 +53,9 @@ final class ClusterScript {
     /** Every validator treats every unit as light, as it does when all creators are equally busy. */
     boolean ignoresAcknowledgements;
 
+    /** Every validator demands staging from its start. */
+    boolean demandsStaging;
+
     ProtocolParameters createParameters() {
         return new ProtocolParameters(
                 maxPayloadBytes,

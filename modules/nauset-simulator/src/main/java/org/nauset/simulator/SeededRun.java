@@ -69,6 +69,7 @@ final class SeededRun {
             BucketFaults.scheduleFaults(cluster, configuration.faultPeriodMicros());
             BucketChecker.watchRetainedHeights(cluster);
         }
+        drawStagingDemand(cluster, configuration.faultPeriodMicros());
         List<SimulatedInboxReader> inboxReaders = SimulatedInboxReader.startReaders(cluster);
         cluster.startValidators();
         ChangeSchedule.scheduleChanges(cluster, configuration.faultPeriodMicros(), configuration.changeCount());
@@ -99,6 +100,24 @@ final class SeededRun {
         services.forEach(DurableService::waitUntilAnswered);
         inboxReaders.forEach(SimulatedInboxReader::checkWholeInbox);
         cluster.stopValidators();
+    }
+
+    /** Staging is on throughout, begins at one validator and ends some time after its demand, or is left to the load and the liars. */
+    private static void drawStagingDemand(SimulatedCluster cluster, long periodMicros) {
+        SimulationContext context = cluster.getContext();
+        SeededRandom random = context.random();
+        switch (random.nextInt(5)) {
+            case 0, 1 -> cluster.setStagingDemand(_ -> true);
+            case 2, 3 -> {
+                int demanderIndex = random.nextInt(cluster.getGenesis().getValidatorCount());
+                long startMicros = random.nextLong(periodMicros);
+                long endMicros = startMicros + random.drawLogUniform(100_000, periodMicros);
+                cluster.setStagingDemand(index -> index == demanderIndex
+                        && context.getNowMicros() >= startMicros
+                        && context.getNowMicros() < endMicros);
+            }
+            default -> {}
+        }
     }
 
     private static SimulatedCluster createCluster(RunConfiguration configuration, SimulationContext context) {

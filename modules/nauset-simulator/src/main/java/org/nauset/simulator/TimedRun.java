@@ -87,6 +87,9 @@ final class TimedRun {
                             + " until the receipt. Default: directly to the validators that have no fault.")
     private int gatewayCount;
 
+    @Option(names = "--staging", description = "The honest validators demand staging throughout.")
+    private boolean demandsStaging;
+
     @Option(names = "--sized-for", description = "Uses the unit limits of a cluster of this many validators.")
     private @Nullable Integer sizingValidatorCount;
 
@@ -163,6 +166,7 @@ final class TimedRun {
         submitters.removeAll(faults.scheduleFaults(cluster, network));
         hosts.applyLimits(cluster, meter, submitters);
         submitters.forEach(validator -> meter.enableCounts(validator.getIndex()));
+        cluster.setStagingDemand(_ -> demandsStaging);
         cluster.startValidators();
 
         List<TimedGateway> gateways = openGateways(cluster, network);
@@ -244,6 +248,7 @@ final class TimedRun {
                         "staged_units",
                         "relayed_payloads",
                         "unit_votes",
+                        "staging_demands",
                         "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         // An average honest validator's, over the whole run.

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.ValidatorKeys;
+import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
@@ -39,6 +40,7 @@ public final class Adversary {
     private final Random random;
     private final Queue<Envelope> withheldEnvelopes = EvictingQueue.create(StaleEnvelopesBehavior.MAX_WITHHELD_COUNT);
     private List<ScheduledBehavior> behaviors = List.of();
+    private double demandEndSeconds = Double.NEGATIVE_INFINITY;
 
     /**
      * The arguments name validators by member index. The adversary lies in the epoch of cluster.
@@ -101,7 +103,7 @@ public final class Adversary {
                     ports.blockListener().handleCertifiedBlock(block);
                     behaviors.forEach(behavior -> behavior.behavior().observeBlock(block));
                 },
-                new LyingParentOverride(ports.parentOverride(), this::listActiveBehaviors));
+                new LyingParentOverride(ports.parentOverride(), this::listActiveBehaviors, this::isStagingDemanded));
     }
 
     public ClientTreatment getClientTreatment() {
@@ -114,6 +116,9 @@ public final class Adversary {
     }
 
     public void observeMessage(int peer, VerifiedMessage message) {
+        if (message.getMessage() instanceof StagingDemand(int durationMillis)) {
+            demandEndSeconds = Math.max(demandEndSeconds, faultTimeSeconds.getAsDouble() + durationMillis / 1000.0);
+        }
         listActiveBehaviors().forEach(behavior -> behavior.observeMessage(peer, message));
     }
 
@@ -131,6 +136,13 @@ public final class Adversary {
                 .mapToLong(ByzantineBehavior::runStep)
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** Two lies need staged payloads, whatever the honest validators demand. */
+    private boolean isStagingDemanded() {
+        return faultTimeSeconds.getAsDouble() < demandEndSeconds
+                || isActive(FaultAction.WITHHOLD_PAYLOADS)
+                || isActive(FaultAction.EQUIVOCATE_PAYLOADS);
     }
 
     private boolean isActive(FaultAction action) {
@@ -228,6 +240,7 @@ public final class Adversary {
                         context, SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes()));
             case FALSE_PAYLOAD_HINTS -> new FalsePayloadHintsBehavior(context);
             case SKIP_STAGING -> new SkipStagingBehavior(context);
+            case DEMAND_STAGING -> new DemandStagingBehavior(context, fault, faultTimeSeconds);
             case SILENCE -> new SilenceBehavior(context);
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);

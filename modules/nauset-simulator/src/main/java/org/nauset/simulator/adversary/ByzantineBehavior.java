@@ -26,9 +26,9 @@ interface ByzantineBehavior {
         return envelopes;
     }
 
-    /** Whether the content that {@link #rewriteEnvelopes} has just returned, which is not small, is sent ahead of its unit. */
-    default boolean stagesPayloads() {
-        return true;
+    /** Whether the next content is sent ahead of its unit. A liar otherwise stages only while honest validators demand it. */
+    default boolean stagesPayloads(boolean isStaging) {
+        return isStaging;
     }
 
     /** Returns the timestamp of the next unit. */

@@ -7,10 +7,11 @@ import java.util.stream.IntStream;
 import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StagedUnit;
+import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.port.ForwardingPeerNetwork;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Passes each outgoing message through the active behaviors, and never exposes or cuts off a colluder. */
+/** Passes each outgoing message through the active behaviors, and never exposes or cuts off a colluder, or demands staging. */
 final class LyingNetwork extends ForwardingPeerNetwork {
     private final AdversaryContext context;
     private final Supplier<List<ByzantineBehavior>> activeBehaviors;
@@ -67,7 +68,7 @@ final class LyingNetwork extends ForwardingPeerNetwork {
     /** If the behaviors pass expanded on, last gets original. */
     private MessageSender createSender(PeerMessage original, PeerMessage expanded, MessageSender last) {
         MessageSender sender = (peer, message) -> {
-            if (!(message instanceof ForkProofMessage)) {
+            if (!(message instanceof ForkProofMessage || message instanceof StagingDemand)) {
                 last.sendMessage(peer, message.equals(expanded) ? original : message);
             }
         };

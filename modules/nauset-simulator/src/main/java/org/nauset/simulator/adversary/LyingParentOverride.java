@@ -1,12 +1,16 @@
 package org.nauset.simulator.adversary;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.protocol.unit.SignedHeader;
 
 /** Lets the active behaviors choose the parents, and lifts the limits that acknowledgements put on an honest core. */
-record LyingParentOverride(ParentOverride honestOverride, Supplier<List<ByzantineBehavior>> activeBehaviors)
+record LyingParentOverride(
+        ParentOverride honestOverride,
+        Supplier<List<ByzantineBehavior>> activeBehaviors,
+        BooleanSupplier isStagingDemanded)
         implements ParentOverride {
     @Override
     public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
@@ -29,6 +33,10 @@ record LyingParentOverride(ParentOverride honestOverride, Supplier<List<Byzantin
 
     @Override
     public boolean stagesPayloads() {
-        return activeBehaviors.get().stream().allMatch(ByzantineBehavior::stagesPayloads);
+        boolean isStaging = isStagingDemanded.getAsBoolean();
+        for (ByzantineBehavior behavior : activeBehaviors.get()) {
+            isStaging = behavior.stagesPayloads(isStaging);
+        }
+        return isStaging;
     }
 }

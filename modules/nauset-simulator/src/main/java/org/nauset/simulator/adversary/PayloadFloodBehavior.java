@@ -34,7 +34,7 @@ final class PayloadFloodBehavior implements ByzantineBehavior {
 
     /** Peers accept one payload per round, which the flood has taken. */
     @Override
-    public boolean stagesPayloads() {
+    public boolean stagesPayloads(boolean isStaging) {
         return false;
     }
 

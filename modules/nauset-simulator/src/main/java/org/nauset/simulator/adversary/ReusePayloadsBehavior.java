@@ -34,8 +34,8 @@ final class ReusePayloadsBehavior implements ByzantineBehavior {
 
     /** The first content is the flood's enrolment, and the second its first full payload. */
     @Override
-    public boolean stagesPayloads() {
-        boolean isStaged = contentCount == 1 || contentCount % USES_PER_STAGING == 2;
+    public boolean stagesPayloads(boolean isStaging) {
+        boolean isStaged = contentCount == 0 || contentCount % USES_PER_STAGING == 1;
         if (!isStaged) {
             context.countLie("reused_payloads");
         }

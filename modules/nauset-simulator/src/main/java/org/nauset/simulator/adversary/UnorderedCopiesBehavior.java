@@ -43,7 +43,7 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
 
     /** Staging would move the contents to other units of the run. */
     @Override
-    public boolean stagesPayloads() {
+    public boolean stagesPayloads(boolean isStaging) {
         return false;
     }
 

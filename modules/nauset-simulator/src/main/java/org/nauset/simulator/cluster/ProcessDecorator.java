@@ -2,6 +2,7 @@ package org.nauset.simulator.cluster;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreTracer;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.PeerNetwork;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.simulator.adversary.Adversary;
 import org.nauset.simulator.adversary.ClientTreatment;
 import org.nauset.simulator.adversary.PeerMessages;
@@ -94,7 +96,7 @@ final class ProcessDecorator implements CoreDecorator {
                 ports.store(),
                 ports.envelopes(),
                 ports.blockListener(),
-                parentOverride,
+                addStagingDemand(parentOverride),
                 tracerFactory.get());
         return adversary == null ? observed : adversary.decoratePorts(observed);
     }
@@ -122,5 +124,29 @@ final class ProcessDecorator implements CoreDecorator {
                 newestUnits.removeFirst();
             }
         }
+    }
+
+    private ParentOverride addStagingDemand(ParentOverride override) {
+        return new ParentOverride() {
+            @Override
+            public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
+                return override.selectParents(admitted, selected);
+            }
+
+            @Override
+            public boolean ignoresAcknowledgements() {
+                return override.ignoresAcknowledgements();
+            }
+
+            @Override
+            public boolean stagesPayloads() {
+                return override.stagesPayloads();
+            }
+
+            @Override
+            public boolean demandsStaging() {
+                return override.demandsStaging() || cluster.demandsStaging(memberIndex);
+            }
+        };
     }
 }

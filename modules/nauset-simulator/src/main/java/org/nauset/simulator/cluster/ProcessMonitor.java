@@ -20,6 +20,7 @@ import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
+import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTracer;
@@ -313,6 +314,7 @@ final class ProcessMonitor {
                     context.coverage().incrementCount("unit_votes");
                 }
             }
+            case StagingDemand _ -> context.coverage().incrementCount("staging_demands");
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share ->
                 cluster.ledger.checkShare(index, checkers.committee().epoch(), share.height(), share.headerDigest());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
     private final List<SimulatedValidator> validators = new ArrayList<>();
     private final Map<Integer, SigningKey> colluderKeys = new TreeMap<>();
     private List<Fault> lies = List.of();
+    private IntPredicate stagingDemand = _ -> false;
     private double mutationProbability;
     private @Nullable FetchLies fetchLies;
     private Runnable changeStepListener = () -> {};
@@ -91,6 +93,11 @@ public final class SimulatedCluster {
     /** Makes the liars also aim at their peers' fetching. Call before the validators start. */
     public void setFetchLies(FetchLies fetchLies) {
         this.fetchLies = fetchLies;
+    }
+
+    /** While stagingDemand accepts a validator's index, that validator demands staging without a cause. */
+    public void setStagingDemand(IntPredicate stagingDemand) {
+        this.stagingDemand = stagingDemand;
     }
 
     public void startValidators() {
@@ -165,6 +172,10 @@ public final class SimulatedCluster {
 
     Collection<EpochCheckers> listCheckers() {
         return checkersByEpoch.values();
+    }
+
+    boolean demandsStaging(int validatorIndex) {
+        return stagingDemand.test(validatorIndex);
     }
 
     boolean isHonest(int validatorIndex) {

@@ -37,7 +37,8 @@ final class LyingFaults {
             FaultAction.FLOOD_PAYLOADS,
             FaultAction.REUSE_PAYLOADS,
             FaultAction.FALSE_PAYLOAD_HINTS,
-            FaultAction.SKIP_STAGING);
+            FaultAction.SKIP_STAGING,
+            FaultAction.DEMAND_STAGING);
 
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 

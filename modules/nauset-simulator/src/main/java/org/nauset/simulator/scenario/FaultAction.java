@@ -56,6 +56,7 @@ public enum FaultAction {
     REUSE_PAYLOADS(Category.LYING),
     FALSE_PAYLOAD_HINTS(Category.LYING),
     SKIP_STAGING(Category.LYING),
+    DEMAND_STAGING(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */

@@ -1,7 +1,5 @@
 package org.nauset.simulator.scripted;
 
-import org.nauset.consensus.message.StagedUnit;
-
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -11,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.nauset.consensus.crypto.ValidatorKeys;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.PeerNetwork;

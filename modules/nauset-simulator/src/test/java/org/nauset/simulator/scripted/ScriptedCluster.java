@@ -61,7 +61,8 @@ final class ScriptedCluster {
     /** @param message a pipelined header appears as the whole {@link UnitMessage}, so that scripts treat all units alike */
     record Delivery(int sender, int recipient, PeerMessage message) {}
 
-    private record RoundLimit(LongSupplier maxRound, boolean ignoresAcknowledgements, boolean demandsStaging) implements ParentOverride {
+    private record RoundLimit(LongSupplier maxRound, boolean ignoresAcknowledgements, boolean demandsStaging)
+            implements ParentOverride {
         @Override
         public List<SignedHeader> selectParents(List<SignedHeader> admitted, List<SignedHeader> selected) {
             return admitted.isEmpty() || admitted.getFirst().getReference().round() >= maxRound.getAsLong()
@@ -111,7 +112,8 @@ final class ScriptedCluster {
                                 .withRoundIntervals(50, script.idleRoundIntervalMillis),
                         script.storeCustomizer.apply(StoreSettings.createDefaults(keys.getGenesis(), index)),
                         script.timingsByValidator.getOrDefault(index, script.timing),
-                        new RoundLimit(() -> roundLimits[index], script.ignoresAcknowledgements, script.demandsStaging)));
+                        new RoundLimit(
+                                () -> roundLimits[index], script.ignoresAcknowledgements, script.demandsStaging)));
         List<Fault> lies = new ArrayList<>(script.lies);
         for (int index : script.byzantineIndexes) {
             // The lie only declares the validator dishonest to the checkers.

@@ -90,6 +90,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [overload-control](overload-control.md) | A validator's queue, and its division among members | Its unit sizing is replaced by [unit-budget](unit-budget.md), and its signal to gateways by [credit](credit.md) |
 | [budget-floor](budget-floor.md) | A floor under the unit budget | Replaced by [unit-budget](unit-budget.md) |
 | [unit-budget](unit-budget.md) | One unit budget, from local work | Current |
+| [load-shedding](load-shedding.md) | The slowest validators leave checks and gateways to the others | Current |
 | [overload-onset](overload-onset.md) | The first seconds of an overload | Mostly replaced by [credit](credit.md) |
 | [load-balancing](load-balancing.md) | Spreading a busy gateway's load | Mostly replaced by [credit](credit.md) |
 | [api-fairness](api-fairness.md) | Sharing connections, memory and CPU time among clients | Current |

@@ -1,0 +1,97 @@
+# Less work for the slowest needed host
+
+## Problem
+
+With exactly q honest validators, every round and every checkpoint waits for the slowest one ([where the time goes](where-the-time-goes.md), cause 4). These are the cores of 64 four-core hosts at the standard load,
+as time running + time runnable but waiting. The slow host had lost 1.1 cores to other tenants.
+
+| Threads | Median host, no fault, release 0.4.0 | Slow host, the same run | Median host, 21 killed, `074c2f86` |
+|---|---|---|---|
+| Signature checks | 0.37 | 0.36 | 0.44 + 0.71 |
+| Peer loops | 0.29 | 0.33 | 0.25 + 0.41 |
+| Consensus | 0.23 | 0.32 | 0.18 + 0.22 |
+| Client loops | 0.14 | 0.14 | 0.32 + 0.59 |
+| Critical workers | 0.14 | 0.19 | 0.07 + 0.11 |
+| The optimizing compiler | 0.8 for the first 50 s of load, then 0.2 | The same | 0.23 + 0.17 |
+| The hosts' virtual network | About 0.8 | | 0.75 + 0.67 |
+
+The slow host's consensus thread was inside a step for 86% of the time, against 33%, and its units took 52 ms from creation to broadcast, against 9. Checks, client loops and the broadcast of its own payloads
+are about half of a validator's work, and the only part that another validator can do in its place.
+
+## Decision
+
+`LoadShedding` has two levels. At the first, a validator checks no assigned unit, and no payload before its vote. A heavy unit of version 4 waits up to 1 s for attestations. Peers replace the validator
+in their rings at its notice, or in release 0.4.0 after 300 ms without an attestation. At the second level it also answers each request with `LAGGING` and no credit, which released clients obey by choosing another primary. It still
+grants what a gateway asks for, so nothing is refused.
+
+| Question | Rule | Reason |
+|---|---|---|
+| Is it short of CPU? | Beacon tasks take over 12 ms on average, until their result | Their work is constant, the time includes steal and two hand-offs, and no peer can raise it |
+| Is it slower than others? | Over 35% of the peers' shares arrive before its own is signed, or its checks pause its units | By the triangle inequality, distance makes no share early. An average host has 11% |
+| How many may shed? | The f / 3 with the longest task times, by their notices | Beside f faulty validators the others then check 64% of the signatures, not 53%. An overload of all cannot cascade |
+| When do gateways move? | Over 50% of the shares are still early 1.5 s later | A gateway that moves meets a censor one time in three |
+| When does it end? | One level per 30 s without evidence | Shedding removes its own evidence |
+
+## Simulation
+
+64 validators on `atlantic`, the 21 best-connected crashed, 17,000 unmerged envelopes/s of 100 bytes, `--host-cores 2 --fixed-costs`, 3 s after 5 s of warm-up, one seed. Envelopes go directly to the validators,
+so only the first level has an effect. Figures are p50 / p99 in ms. `39d54173` made the model's consensus thread take 256 messages per step, like the real one. A host whose thread is saturated then falls behind, which the earlier model hid.
+
+| Slow hosts | Model | Version | Without shedding | With it |
+|---|---|---|---|---|
+| One, 3 times slower | Earlier | 4 | 1,456 / 1,894 | 684 / 913 |
+| The same | Earlier | 5, always staging | 2,580 / 4,067 | 1,454 / 1,776 |
+| None | Earlier | 5, always staging | 910 / 1,076 | 910 / 1,076 |
+| Five, 3 times slower; only four shed, by the first rule | Earlier | 5, always staging | 7,258 / 10,018 | 3,049 / 6,369 |
+| Twelve; six shed | Earlier | 5, always staging | 6,930 / 15,179 | 7,344 / 12,304 |
+| One, 3 times slower | Present | 4 | 10,518 / 11,526 | 4,698 / 5,648 |
+| Five, 3 times slower | Present | 4 | 12,566 / 14,811 | 5,222 / 6,541 |
+| One with 0.75 cores | Present | 4 | 5,246 / 7,012 | 1,789 / 3,176 |
+| One, 3 times slower | Present | 5, always staging | Not run | 8,044 / 9,838 |
+
+@@FLOOD@@
+
+## On 64 hosts
+
+@@HOSTS@@
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| No message: count the peers that send shares but no attestations, and take f silent ones for faulty | In a saturated cluster of ten, five validators began within the 800 ms that this took to show. They then took one another for the f faulty ones, and four went on shedding |
+| To prevent that, shed only if nearly all shares are early: 69% with 43 alive | On hosts, the validator that was on 26% of the critical path had 52%, and began 25 s late. The next four had 39 to 59%, and the median one 11% |
+| A task time threshold that rises with the number of shedding peers | Four of five equally slow hosts got a slot, and the fifth set the pace |
+| The median of five task times | Not run. A CPU quota stops the process during a minority of the tasks, so it became a mean |
+| Ranks without a margin | Equally slow validators displaced one another several times a second. A newcomer must now be 1.5 times slower |
+| No attestations while shedding | The checks that were already queued were wasted |
+
+### Priorities
+
+One fault-free run gave each host three options, by the bits of a hash of its index. These are the coefficients of a regression that controls for steal and speed, 40 to 65 s after the load began, with standard errors of 5 points (budget: 9).
+
+| Option | From creation to broadcast | Time in consensus steps | Signature budget |
+|---|---|---|---|
+| Checks at nice 5 | -4% | -2% | -15% |
+| Both compilers at nice 5 | +6% | +9% | -9% |
+| One optimizing compiler thread in place of two | +12% | +18% | -14% |
+
+The first 20 s, when every host was saturated, showed no gain either, and nice 5 halved the budget. The guess that the compiler should yield was wrong again: that only prolongs the time in slow code.
+
+@@RENICE@@
+
+### Not changed
+
+- **Pacing on unchecked signatures** cost the worst host 3% of its time with 21 killed, and the median one 0.3%. Under an unattested flood, pacing and pauses took 172 ms of a round of 444 ms, on a few hosts. Those now shed.
+  Both rules stay, because they bound the backlog when all hosts lack CPU time.
+- **The consensus thread's profile** is flat, in a simulation of 43 validators: admission 19%, creation 14%, the status of each step 9%, and attestations, certification, ordering and execution 6 to 7% each. No part is worth more than 0.04 cores.
+- **Scarce credit at a fault's onset** had two causes. Up to 46 hosts took their uplinks for full, which [forwarding](forwarding.md) decides, and the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small.
+  The window was no cause: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.
+
+## Limits
+
+- Clusters of under ten validators never shed. One of three would be a third of the capacity for gateways.
+- More than f / 3 slow hosts gain nothing, because one of them keeps its work.
+- f / 3 liars that send timely shares and false notices take all slots. Validators then behave as in release 0.4.0.
+- A host that is too slow for the messages of a round alone still sets the pace.
+- When a level ends, a host that is still slow takes 1 to 4 s to shed again.

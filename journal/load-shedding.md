@@ -49,11 +49,26 @@ so only the first level has an effect. Figures are p50 / p99 in ms. `39d54173` m
 | One with 0.75 cores | Present | 4 | 5,246 / 7,012 | 1,789 / 3,176 |
 | One, 3 times slower | Present | 5, always staging | Not run | 8,044 / 9,838 |
 
-@@FLOOD@@
+With 22 validators, 6,000/s and one host with 0.5 cores, on the present model, these are the worst windows in ms:
+
+| Seven validators | Version | Without shedding | With it |
+|---|---|---|---|
+| Crashed | 5, always staging | 4,206 | 2,529 |
+| Flood signatures, and attest nothing | 4 | 4,263 | 1,042 |
+| The same | 5, always staging | 24,412; 2,196 unfinished | 24,281; 1,908 unfinished |
+
+In the last row no quorum needs the slow host, and the p99 of the finished envelopes is 0.7 s. The others are probably those that the run goes on submitting to that host, which a gateway would resend.
 
 ## On 64 hosts
 
-@@HOSTS@@
+Each row is one run, with other changes too, so none shows the gain of shedding by itself.
+
+| Run | Build | Worst window; settled p99, ms | Shedding |
+|---|---|---|---|
+| 21 killed | `074c2f86`, the first rule | 3,521; 2,975 | The slowest host began 25 s late |
+| 21 killed beside a validator with 1.5 cores | `10bd417e` | 3,391; 1,649. Nothing refused | It shed checks after 2 s and gateways after 4 s, and never lagged. It lost its slot twice, for 3 s each, to seven hosts that were slower at that time |
+
+The rest of both misses was a storm of resends.
 
 ## What failed
 
@@ -78,12 +93,21 @@ One fault-free run gave each host three options, by the bits of a hash of its in
 
 The first 20 s, when every host was saturated, showed no gain either, and nice 5 halved the budget. The guess that the compiler should yield was wrong again: that only prolongs the time in slow code.
 
-@@RENICE@@
+Those hosts group threads by session, so a nice value ranks a thread only against the rest of its process. The result differed under mixed lies, where all hosts were at 3.6 of 4 cores, and the slow hosts' consensus
+threads were runnable for 85 to 100% of the time with 0.25 cores. One run each, for the first 18 s:
+
+| Checks, client loops and the optimizing compiler | Round | Arrival to admission | Own pacing | Worst window | Refused |
+|---|---|---|---|---|---|
+| At nice 0, 2 and 0 | 393 ms | 105 ms | 36 ms | 12.8 s | 31,000 |
+| At nice 10 | 238 ms | 14 ms | 97 ms | 10.9 s | 92,000 |
+
+Nice 10 leaves a thread 5% of a core beside two busy processes of the same group, which would bring back [the frozen validators](bugs/busy-host-freezes-validator.md). So the pools of a round **rise to nice -10** instead, which ranks
+them alike. That needs a privilege, which the systemd unit grants. Without it, as in the Helm chart, nothing changes.
 
 ### Not changed
 
 - **Pacing on unchecked signatures** cost the worst host 3% of its time with 21 killed, and the median one 0.3%. Under an unattested flood, pacing and pauses took 172 ms of a round of 444 ms, on a few hosts. Those now shed.
-  Both rules stay, because they bound the backlog when all hosts lack CPU time.
+  In version 4 both rules stay, because they bound a flood. Version 5 bounds it by its pacer.
 - **The consensus thread's profile** is flat, in a simulation of 43 validators: admission 19%, creation 14%, the status of each step 9%, and attestations, certification, ordering and execution 6 to 7% each. No part is worth more than 0.04 cores.
 - **Scarce credit at a fault's onset** had two causes. Up to 46 hosts took their uplinks for full, which [forwarding](forwarding.md) decides, and the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small.
   The window was no cause: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.

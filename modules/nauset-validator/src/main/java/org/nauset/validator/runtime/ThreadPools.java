@@ -15,17 +15,15 @@ import java.util.function.Consumer;
 final class ThreadPools {
     private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-    /** Every block waits for these pools, so the others yield the processors to them. See journal/fault-onset-on-hosts.md. */
-    private static final Set<String> BLOCK_POOL_NAMES = Set.of(
-            "consensus",
-            "peer",
-            "handshake",
-            "resolver",
-            "critical",
-            "signing",
-            "verification",
-            "store-write",
-            "store-sync");
+    /**
+     * On a saturated host, the time for which the pools of a round wait for a processor is the duration of the round. They get a higher
+     * priority, because a lower one for checks and clients would starve those beside busy processes. See journal/load-shedding.md.
+     */
+    private static final Set<String> ROUND_POOL_NAMES =
+            Set.of("consensus", "peer", "critical", "signing", "store-write", "store-sync");
+
+    /** Blocks wait for these pools too, but less often. */
+    private static final Set<String> BLOCK_POOL_NAMES = Set.of("handshake", "resolver", "verification");
 
     /** The shorter a pool's tasks, the sooner it gets a processor. No round waits for a signature check. */
     private static final Map<String, TimeSlice> SLICES_BY_POOL = Map.of(
@@ -64,8 +62,11 @@ final class ThreadPools {
         task.run();
     }
 
-    /** validator.options maps the two low priorities to nice values. */
+    /** validator.options maps the priorities to nice values. */
     private static int getPriority(String poolName) {
+        if (ROUND_POOL_NAMES.contains(poolName)) {
+            return Thread.MAX_PRIORITY;
+        }
         if (BLOCK_POOL_NAMES.contains(poolName)) {
             return Thread.NORM_PRIORITY;
         }

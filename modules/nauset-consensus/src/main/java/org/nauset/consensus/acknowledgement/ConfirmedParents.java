@@ -1,11 +1,8 @@
 package org.nauset.consensus.acknowledgement;
 
 import java.util.ArrayDeque;
-import java.util.Deque;
-import org.nauset.consensus.message.StagingDemand;
-import org.nauset.consensus.staging.StagingMode;
-
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +19,7 @@ import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
+import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.message.VerifiedUnit;
@@ -30,6 +28,7 @@ import org.nauset.consensus.staging.PayloadCost;
 import org.nauset.consensus.staging.PayloadPacer;
 import org.nauset.consensus.staging.StagedPayloads;
 import org.nauset.consensus.staging.StagingLimits;
+import org.nauset.consensus.staging.StagingMode;
 import org.nauset.consensus.staging.VoteSender;
 import org.nauset.protocol.encoding.Digest;
 
@@ -355,7 +354,9 @@ public final class ConfirmedParents implements ParentPolicy {
         @Override
         public boolean mayBeLinkedElsewhere(UnitState state) {
             UnitVote vote = findVote(state);
-            return vote != null && ((vote.isUnenforced && !mode.isWithholder(vote.getCreator())) || vote.confirmation == StagedPayloads.Confirmation.USED);
+            return vote != null
+                    && ((vote.isUnenforced && !mode.isWithholder(vote.getCreator()))
+                            || vote.confirmation == StagedPayloads.Confirmation.USED);
         }
 
         @Override

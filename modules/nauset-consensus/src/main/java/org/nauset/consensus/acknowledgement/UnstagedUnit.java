@@ -1,11 +1,11 @@
 package org.nauset.consensus.acknowledgement;
 
-import java.util.function.Consumer;
-import org.nauset.protocol.envelope.Envelope;
 import java.util.List;
+import java.util.function.Consumer;
+import org.nauset.consensus.ledger.Verdict;
 import org.nauset.consensus.staging.PacedPayload;
 import org.nauset.consensus.staging.PayloadCost;
-import org.nauset.consensus.ledger.Verdict;
+import org.nauset.protocol.envelope.Envelope;
 
 /** A unit that is released by the pacer alone, because nobody demands staging. Its signatures are checked after that, as usual. */
 record UnstagedUnit(UnitVote vote, Consumer<UnitVote> listener) implements PacedPayload {

@@ -25,11 +25,18 @@ public final class ParentSelector {
     /** q honest validators never need an avoided unit, so this expires only while more than f are faulty or cut off. */
     private static final long PARENT_TIMEOUT_MILLIS = 3000;
 
+    /** Longer than a round of exactly q validators. It expires only if one of those has just failed, or is itself reported. */
+    private static final long DELIVERED_PARENTS_TIMEOUT_MILLIS = 400;
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final LinkableUnits linkableUnits;
     /** True for a creator that is proven faulty. */
     private final IntPredicate isFaulty;
+    /** True for a creator that most validators report for withholding its units. */
+    private final IntPredicate isWithholding;
+    /** When the wait for a quorum without such creators ends; Long.MAX_VALUE until it starts. */
+    private long deliveryDeadlineMillis = Long.MAX_VALUE;
     /** By creator, the highest round that an own unit has linked. */
     private final long[] linkedRounds;
 
@@ -40,8 +47,13 @@ public final class ParentSelector {
     /** By creator, the round of its newest unit when a wait last timed out, or -1. */
     private final long[] timeoutRounds;
 
-    public ParentSelector(CoreContext context, UnitGraph graph, LinkableUnits linkableUnits, IntPredicate isFaulty) {
-
+    public ParentSelector(
+            CoreContext context,
+            UnitGraph graph,
+            LinkableUnits linkableUnits,
+            IntPredicate isFaulty,
+            IntPredicate isWithholding) {
+        this.isWithholding = isWithholding;
         quorumSize = context.cluster().getCommittee().getQuorumSize();
         this.context = context;
         this.graph = graph;
@@ -80,8 +92,11 @@ public final class ParentSelector {
         List<SignedHeader> selected = listPreferredUnits(parentRound);
         if (selected.size() < quorumSize) {
             selected = shouldAwaitPreferredUnits() ? List.of() : admitted;
+        } else {
+            selected = avoidWithheldUnits(selected, parentRound);
         }
         if (!selected.isEmpty()) {
+            deliveryDeadlineMillis = Long.MAX_VALUE;
             deadlineMillis = Long.MAX_VALUE;
         }
         return context.ports().parentOverride().selectParents(admitted, selected).stream()
@@ -99,7 +114,7 @@ public final class ParentSelector {
         for (int creator = 0; creator < linkedRounds.length; creator++) {
             if (strongParentCreators.get(creator)) {
                 linkedRounds[creator] = round - 1;
-            } else if (!isFaulty.test(creator)) {
+            } else if (!isFaulty.test(creator) && !isWithholding.test(creator)) {
                 AdmittedUnit unit =
                         findNewestUnit(creator, Math.max(lowestRound, linkedRounds[creator] + 1), round - 2);
                 if (unit != null) {
@@ -109,6 +124,23 @@ public final class ParentSelector {
             }
         }
         return parents;
+    }
+
+    /** Every peer would have to fetch such a parent before its next unit. Returns an empty list to wait for a quorum without them. */
+    private List<SignedHeader> avoidWithheldUnits(List<SignedHeader> units, long round) {
+        List<SignedHeader> delivered = units.stream()
+                .filter(unit -> !isWithholding.test(unit.getHeader().creator()))
+                .toList();
+        if (delivered.size() >= quorumSize) {
+            return delivered;
+        }
+        long activeCount = IntStream.range(0, linkedRounds.length)
+                .filter(isFaulty.or(isWithholding).negate())
+                .filter(creator -> graph.getNewestRound(creator) >= round - 1)
+                .count();
+        deliveryDeadlineMillis =
+                Math.min(deliveryDeadlineMillis, context.getNowMillis() + DELIVERED_PARENTS_TIMEOUT_MILLIS);
+        return activeCount >= quorumSize && context.getNowMillis() < deliveryDeadlineMillis ? List.of() : units;
     }
 
     /**

@@ -1,9 +1,9 @@
 package org.nauset.consensus.creation;
 
+import java.util.function.Supplier;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.staging.StagingMode;
-import java.util.function.Supplier;
 import org.nauset.protocol.unit.Unit;
 
 /** From protocol version 5 on, stages payloads while that is demanded. Each sender finishes its contents before the other takes any. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
@@ -26,6 +27,7 @@ import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
@@ -48,6 +50,8 @@ public final class UnitFetcher {
     private static final long SILENCE_MILLIS = 1000;
 
     private static final long POLL_INTERVAL_MILLIS = 10;
+
+    private static final int OMISSION_SEARCH_ROUNDS = 8;
 
     /** @param slots those that the peer must supply */
     private record OpenRequest(
@@ -136,6 +140,10 @@ public final class UnitFetcher {
         // A broadcast or forwarded unit has no parent list, and does not show that the peer answers requests.
         if (message.strongParentDigests().isEmpty()) {
             sources.get(peer).broadcastMillis = ports.clock().getMonotonicMillis();
+            if (peer == message.unit().getHeader().creator()
+                    && followsOmittedUnit(message.unit().getHeader())) {
+                withholding.recordOmission(peer);
+            }
             withholding.recordBroadcast(peer, message.unit().getHeader());
             if (!isNew && peer == message.unit().getHeader().creator()) {
                 queueingDelay.recordOvertakenUnit(message.unit().getReference());
@@ -205,8 +213,21 @@ public final class UnitFetcher {
         relays.cancelSubscriptions();
     }
 
+    /** True if creator has recently omitted this validator from its broadcasts. */
+    public boolean isWithholding(int creator) {
+        return creator != ownIndex && withholding.hasOmittedUnits(creator, graph.getNewestRound(creator));
+    }
+
     public long getRequestCount() {
         return requestCount;
+    }
+
+    private boolean followsOmittedUnit(UnitHeader header) {
+        int creator = header.creator();
+        long firstRound = Math.max(withholding.getDeliveredRound(creator) + 1, header.round() - OMISSION_SEARCH_ROUNDS);
+        return LongStream.range(firstRound, header.round())
+                .anyMatch(round ->
+                        header.strongParentCreators().get(creator) || graph.findFirstUnit(round, creator) != null);
     }
 
     /** The peer whose unit came first is probably the nearest, so it is asked first. */

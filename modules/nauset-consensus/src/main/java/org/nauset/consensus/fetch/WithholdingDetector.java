@@ -1,6 +1,7 @@
 package org.nauset.consensus.fetch;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.nauset.consensus.dag.Slot;
 import org.nauset.protocol.unit.UnitHeader;
 
@@ -16,9 +17,15 @@ final class WithholdingDetector {
     /** A retransmission stalls a connection for fewer rounds than this; a creator further behind is silent. */
     private static final int MAX_TRANSIT_ROUNDS = 8;
 
+    /** Other peers' copies may lead an honest creator's own by this many rounds. */
+    private static final int MAX_OVERTAKEN_ROUNDS = 2;
+
     private final long[] deliveredRounds;
     /** By creator, how many more consecutive units it must deliver. */
     private final int[] remainingUnitCounts;
+
+    /** The suspected creators whose gap has a unit. One that was down causes a gap without any. */
+    private final BitSet omittingCreators = new BitSet();
 
     /** @param startRound the round of the epoch's implicit units */
     WithholdingDetector(int validatorCount, long startRound) {
@@ -38,6 +45,14 @@ final class WithholdingDetector {
                         .anyMatch(parent -> parent.creator() == peer && parent.round() == previousRound);
         remainingUnitCounts[peer] = isConsecutive ? Math.max(0, remainingUnitCounts[peer] - 1) : CLEARING_UNIT_COUNT;
         deliveredRounds[peer] = header.round();
+        if (!isSuspected(peer)) {
+            omittingCreators.clear(peer);
+        }
+    }
+
+    /** Call before {@link #recordBroadcast} if the creator has a unit between its delivered round and the new one. */
+    void recordOmission(int creator) {
+        omittingCreators.set(creator);
     }
 
     long getDeliveredRound(int creator) {
@@ -46,6 +61,11 @@ final class WithholdingDetector {
 
     boolean isSuspected(int creator) {
         return remainingUnitCounts[creator] > 0;
+    }
+
+    /** @param admittedRound that of the creator's newest unit from any peer */
+    boolean hasOmittedUnits(int creator, long admittedRound) {
+        return omittingCreators.get(creator) || admittedRound > deliveredRounds[creator] + MAX_OVERTAKEN_ROUNDS;
     }
 
     /** True if the unit of slot is probably not on its way from its creator. */

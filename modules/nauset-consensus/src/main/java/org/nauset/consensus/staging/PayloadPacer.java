@@ -38,7 +38,8 @@ public final class PayloadPacer {
     private long verifiedSignatureCount;
 
     /** @param isChecking false while this validator checks no signature before it is ordered */
-    public static PayloadPacer createForVotes(CoreContext context, ClientRegistry registry, BooleanSupplier isChecking) {
+    public static PayloadPacer createForVotes(
+            CoreContext context, ClientRegistry registry, BooleanSupplier isChecking) {
         return new PayloadPacer(context, registry, isChecking, CHECKED_ENVELOPES_PER_MILLISECOND);
     }
 
@@ -47,7 +48,11 @@ public final class PayloadPacer {
         return new PayloadPacer(context, registry, () -> false, UNCHECKED_ENVELOPES_PER_MILLISECOND);
     }
 
-    private PayloadPacer(CoreContext context, ClientRegistry registry, BooleanSupplier isChecking, double poolEnvelopesPerMillisecond) {
+    private PayloadPacer(
+            CoreContext context,
+            ClientRegistry registry,
+            BooleanSupplier isChecking,
+            double poolEnvelopesPerMillisecond) {
         tasks = context.ports().tasks();
         this.registry = registry;
         this.isChecking = isChecking;

@@ -1,7 +1,6 @@
 package org.nauset.consensus.staging;
 
 import java.util.BitSet;
-
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.message.PayloadKey;

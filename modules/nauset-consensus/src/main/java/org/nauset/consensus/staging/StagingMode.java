@@ -1,16 +1,13 @@
 package org.nauset.consensus.staging;
 
 import java.util.Arrays;
-
-import org.nauset.consensus.dag.AdmittedUnit;
-import java.util.BitSet;
 import org.nauset.consensus.context.CoreContext;
-import java.util.stream.IntStream;
+import org.nauset.consensus.dag.AdmittedUnit;
+import org.nauset.consensus.dag.UnitGraph;
+import org.nauset.consensus.message.StagingDemand;
+import org.nauset.protocol.unit.UnitReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.nauset.consensus.message.StagingDemand;
-import org.nauset.consensus.dag.UnitGraph;
-import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Whether payloads must be staged. That costs three rounds, so it applies only while some validator demands it. Every validator that
@@ -80,7 +77,10 @@ public final class StagingMode {
 
     /** True if unit is linkable only after a confirmation. */
     public boolean isEnforced(UnitReference unit) {
-        return isActive() && (unit.round() >= firstRound || isWithholder(unit.creator()) || isRecent(excessRounds[unit.creator()]));
+        return isActive()
+                && (unit.round() >= firstRound
+                        || isWithholder(unit.creator())
+                        || isRecent(excessRounds[unit.creator()]));
     }
 
     /** True if every honest validator enforces staging for unit, so none has linked it without a confirmation. */

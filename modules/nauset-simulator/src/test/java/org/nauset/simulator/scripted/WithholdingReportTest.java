@@ -1,0 +1,95 @@
+package org.nauset.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.WithholdingReport;
+import org.nauset.protocol.unit.UnitReference;
+
+/** Validator 6 sends each of its units to only one peer. */
+class WithholdingReportTest {
+    private static final int CREATOR = 6;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(script -> script.validatorCount = 7);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void unitsThatMostValidatorsLackAreNeitherFetchedNorRelayed(int roundsPerRecipient) {
+        withholdUnits(round -> round / roundsPerRecipient % CREATOR);
+        cluster.runFor(1000);
+        List<UnitReference> copies = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage message
+                    && delivery.sender() != CREATOR
+                    && message.unit().getReference().creator() == CREATOR) {
+                copies.add(message.unit().getReference());
+            }
+        });
+        long height = cluster.getReportedHeight();
+
+        cluster.runFor(2000);
+
+        assertThat(copies).isEmpty();
+        assertThat(cluster.getReportedHeight()).isGreaterThanOrEqualTo(height + 39);
+    }
+
+    @Test
+    void quorumThatNeedsAReportedCreatorPaysNoTimeoutPerRound() {
+        withholdUnits(_ -> 0);
+        cluster.runFor(1000);
+        cluster.stopValidator(4);
+        cluster.stopValidator(5);
+        cluster.runFor(1000);
+        long height = cluster.getReportedHeight();
+
+        cluster.runFor(2000);
+
+        assertThat(cluster.getReportedHeight()).isGreaterThan(height + 8);
+    }
+
+    @Test
+    void creatorThatDeliversAgainIsOrdered() {
+        withholdUnits(_ -> 0);
+        cluster.runFor(1000);
+        cluster.submitEnvelope(CREATOR, cluster.signInstructions(0, "delayed"));
+
+        cluster.dropDeliveries(_ -> false);
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(20)))
+                .hasSize(1);
+    }
+
+    @Test
+    void reportsOfFLiarsAndOneHonestValidatorExcludeNobody() {
+        BitSet creators = new BitSet();
+        creators.set(CREATOR);
+        for (int reporter = 1; reporter <= 3; reporter++) {
+            for (int peer : List.of(0, 1, 2, 3, 4, 5)) {
+                if (peer != reporter) {
+                    cluster.simulation.getNetwork().createPort(reporter).send(peer, new WithholdingReport(creators));
+                }
+            }
+        }
+        cluster.runFor(100);
+
+        cluster.submitEnvelope(CREATOR, cluster.signInstructions(0, "reported"));
+
+        assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(10)))
+                .hasSize(1);
+    }
+
+    private void withholdUnits(LongUnaryOperator recipientByRound) {
+        cluster.dropDeliveries(delivery -> delivery.sender() == CREATOR
+                && delivery.message() instanceof UnitMessage message
+                && delivery.recipient()
+                        != recipientByRound.applyAsLong(
+                                message.unit().getHeader().round()));
+    }
+}

@@ -1,5 +1,7 @@
 package org.nauset.consensus.staging;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,12 @@ final class PacingStage {
     private static final int MEDIAN_FACTOR = 2;
     private static final int EXPENSIVE_COST_FACTOR = 4;
 
+    /**
+     * Beyond one payload, a creator's expensive ones in the pool may total so many median open costs. Unlike the pool's rate, that also
+     * bounds relaying on narrow links.
+     */
+    private static final int EXPENSIVE_MEDIAN_FACTOR = 16;
+
     /** The pool's unused rate of this time is kept. */
     private static final long BURST_MILLIS = 64;
 
@@ -37,6 +45,7 @@ final class PacingStage {
         final PacedPayload payload;
         final int cost;
         boolean isInWindow;
+        boolean isInPool;
 
         Charge(PacedPayload payload, int cost) {
             this.payload = payload;
@@ -53,6 +62,7 @@ final class PacingStage {
         final Deque<Charge> queue = new ArrayDeque<>();
         long openCost;
         long windowCost;
+        long poolCost;
 
         /** The virtual time at which the head of queue begins. */
         double startTime;
@@ -72,6 +82,7 @@ final class PacingStage {
     private final Consumer<PacedPayload> listener;
     private final List<Account> accounts;
     private final Set<Account> waitingAccounts = new LinkedHashSet<>();
+    private long medianCost;
     private boolean hasChanged;
     private boolean isPoolWorking;
     private double virtualTime;
@@ -125,6 +136,7 @@ final class PacingStage {
                 boolean isClosed = !charge.payload.isOpen();
                 account.openCost -= isClosed ? charge.cost : 0;
                 account.windowCost -= isClosed && charge.isInWindow ? charge.cost : 0;
+                account.poolCost -= isClosed && charge.isInPool ? charge.cost : 0;
                 return isClosed;
             });
         }
@@ -134,13 +146,21 @@ final class PacingStage {
     /** Returns when to call it again, absent other input. */
     long passDuePayloads() {
         if (hasChanged && !waitingAccounts.isEmpty()) {
-            long windowCost = computeWindowCost();
+            medianCost = computeMedianCost();
+            long windowCost = Math.max(minWindowCost, MEDIAN_FACTOR * medianCost);
             waitingAccounts.removeIf(account -> !passWithinWindow(account, windowCost));
         }
         hasChanged = false;
         long nowMillis = clock.getMonotonicMillis();
         while (!waitingAccounts.isEmpty() && !isPoolWorking) {
-            Account account = Collections.min(waitingAccounts, Comparator.comparingDouble(Account::computeFinishTime));
+            Account account = waitingAccounts.stream()
+                    .filter(this::mayUsePool)
+                    .min(Comparator.comparingDouble(Account::computeFinishTime))
+                    .orElse(null);
+            if (account == null) {
+                limitBurst();
+                break;
+            }
             double dueMillis = paidMillis + computeRateCost(account.queue.element()) / poolCostPerMillisecond;
             if (nowMillis < dueMillis) {
                 return (long) Math.ceil(dueMillis);
@@ -159,6 +179,13 @@ final class PacingStage {
         return cost == 0 ? 0 : paidMillis + cost / poolCostPerMillisecond - clock.getMonotonicMillis();
     }
 
+    private boolean mayUsePool(Account account) {
+        Charge charge = account.queue.element();
+        return !charge.payload.isExpensive()
+                || account.poolCost + charge.cost <= EXPENSIVE_MEDIAN_FACTOR * medianCost
+                || account.poolCost == 0;
+    }
+
     private long computeRateCost(Charge charge) {
         return limitsExpensiveRate ? charge.computeShareCost() : Math.min(charge.cost, charge.computeShareCost());
     }
@@ -167,14 +194,14 @@ final class PacingStage {
         paidMillis = Math.max(paidMillis, (double) (clock.getMonotonicMillis() - BURST_MILLIS));
     }
 
-    private long computeWindowCost() {
+    private long computeMedianCost() {
         long[] openCosts = new long[accounts.size()];
         Arrays.setAll(openCosts, creator -> accounts.get(creator).openCost);
         Arrays.sort(openCosts);
         // Stopped creators must not lower the median, and zeros complete a quorum, so that liars are a minority.
         int count = Math.max(quorumSize, (int)
                 Arrays.stream(openCosts).filter(cost -> cost > 0).count());
-        return Math.max(minWindowCost, MEDIAN_FACTOR * openCosts[openCosts.length - count + count / 2]);
+        return openCosts[openCosts.length - count + count / 2];
     }
 
     /** Returns true if a payload remains. */
@@ -199,6 +226,8 @@ final class PacingStage {
             waitingAccounts.remove(account);
         }
         if (charge.payload.needsVote()) {
+            charge.isInPool = true;
+            account.poolCost += charge.cost;
             account.startTime += charge.computeShareCost();
             virtualTime = account.startTime;
             paidMillis += computeRateCost(charge) / poolCostPerMillisecond;

@@ -18,7 +18,10 @@ public final class PayloadPacer {
 
     private static final int MIN_WINDOW_ENVELOPE_COUNT = 128;
 
-    /** The pool carries one full payload in this time: 16 MB/s among 64 validators, which is what a busy creator's 8 Gbit/s can broadcast. */
+    /** An eighth of 1 Gbit/s, and what a busy creator's 8 Gbit/s can broadcast among 64 validators. */
+    private static final double MIN_POOL_BYTES_PER_MILLISECOND = 16 << 10;
+
+    /** A creator in a smaller cluster can broadcast more, so the pool carries at least one full payload in this time. */
     private static final double POOL_MILLIS_PER_FULL_PAYLOAD = 32;
 
     /** More than one worker checks on most hosts. */
@@ -68,7 +71,7 @@ public final class PayloadPacer {
                 context,
                 PayloadCost::sizeBytes,
                 MIN_WINDOW_BYTES,
-                context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD,
+                Math.max(MIN_POOL_BYTES_PER_MILLISECOND, context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD),
                 /* limitsExpensiveRate= */ false,
                 (_, completionHandler) -> completionHandler.run(),
                 signatureStage::addPayload);

@@ -1,5 +1,7 @@
 package org.nauset.simulator.scripted;
 
+import org.nauset.protocol.version.ProtocolRules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -30,7 +32,7 @@ import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 
-/** Heavy units: when they are linked, fetched and dropped. */
+/** Heavy units in protocol version 4: when they are linked, fetched and dropped. */
 class AcknowledgedParentsTest {
     private static final int MAX_UNIT_BYTES = 65 << 10;
     private static final int FULL_PAYLOAD_COUNT = 60;
@@ -283,6 +285,7 @@ class AcknowledgedParentsTest {
     @ValueSource(ints = {1, 2})
     void largeOrdinaryUnitsAreRelayedOnlyForFewWithholders(int withholderCount) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.protocolVersion = ProtocolRules.SESSION_VERSION;
             script.validatorCount = 7;
             script.delayModel = (_, _) -> 140_000;
         });
@@ -304,6 +307,7 @@ class AcknowledgedParentsTest {
     @Test
     void floodThatAQuorumAcknowledgesIsLinkedAtALimitedRate() {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.protocolVersion = ProtocolRules.SESSION_VERSION;
             script.maxUnitEnvelopes = 2048;
             script.lies = List.of(
                     Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD_INSTRUCTIONS, List.of(3), 2),
@@ -373,6 +377,7 @@ class AcknowledgedParentsTest {
     @Test
     void floodOfUnknownGatewaysIsAcknowledgedAtALimitedRate() {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
+            script.protocolVersion = ProtocolRules.SESSION_VERSION;
             script.byzantineIndexes = List.of(3);
             script.maxUnitEnvelopes = 2048;
         });
@@ -412,7 +417,11 @@ class AcknowledgedParentsTest {
     }
 
     private static ScriptedCluster startCluster(Consumer<ClusterScript> customizer) {
-        return new ScriptedCluster(customizer.andThen(script -> script.maxUnitBytes = MAX_UNIT_BYTES));
+        return new ScriptedCluster(script -> {
+            script.protocolVersion = ProtocolRules.SESSION_VERSION;
+            script.maxUnitBytes = MAX_UNIT_BYTES;
+            customizer.accept(script);
+        });
     }
 
     private static boolean isFullUnit(PeerMessage message) {

@@ -72,12 +72,8 @@ class BusyCreatorTest {
         assertThat(computeLagRounds()).isLessThan(15);
     }
 
-    /**
-     * A known issue: four flooders leave the busy validator a fifth of the pacer's rate, and the fifth liar completes every quorum
-     * without it.
-     */
+    /** The fifth liar completes every quorum without the busy validator. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void floodersDelayNoBusyCreatorThatNoQuorumNeeds() {
         startCluster(16);
         IntStream.range(11, 15).forEach(index -> cluster.simulation.getNetwork().changeStallCount(index, 15, 1));

@@ -1,0 +1,136 @@
+package org.nauset.simulator.scripted;
+
+import java.util.function.Consumer;
+import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.simulator.scenario.Fault;
+import org.nauset.simulator.scenario.FaultAction;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import org.nauset.consensus.message.StagingDemand;
+import org.junit.jupiter.api.Test;
+import java.util.TreeSet;
+import org.nauset.protocol.unit.Unit;
+import org.nauset.consensus.message.UnitMessage;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** When validators demand staging, and how they begin and end it. */
+class StagingDemandTest {
+    private static final List<Integer> HONEST_INDEXES = List.of(0, 1, 2, 3, 4);
+
+    private final Set<Integer> demandingIndexes = new TreeSet<>();
+    private ScriptedCluster cluster;
+
+    @Test
+    void crashesAndAPauseUnderAnUnevenLoadCauseNoDemand() {
+        startCluster(_ -> {});
+        List<Integer> creators = List.of(0, 0, 0, 0, 1, 2, 3, 4);
+        cluster.runByteLoad(1000, 2000, creators);
+
+        List.of(5, 6).forEach(cluster::stopValidator);
+        cluster.stallOutput(4, 1);
+        cluster.runByteLoad(500, 2000, creators);
+        cluster.stallOutput(4, -1);
+        cluster.runByteLoad(1000, 2000, creators);
+
+        assertThat(demandingIndexes).isEmpty();
+        assertThat(cluster.getEventCount("staged_units")).isZero();
+    }
+
+    /** A message takes 60 ms, so a round that waited for a relay would take 120 ms. */
+    @Test
+    void unitsThatOnlyOneValidatorGetsStopBeingRelayed() {
+        startCluster(script -> script.delayModel = (_, _) -> 60_000);
+        List<Integer> creators = cluster.listRunningIndexes();
+        cluster.runByteLoad(1000, 3000, creators);
+        cluster.dropDeliveries(delivery -> delivery.sender() >= 5 && delivery.recipient() % 5 > 0 && delivery.recipient() < 5);
+        cluster.runByteLoad(2000, 3000, creators);
+        long round = cluster.getStatus(1).quorumRound();
+        long[] relayedBytes = {0};
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof UnitMessage(List<Digest> _, Unit unit)
+                    && unit.getHeader().creator() != delivery.sender()) {
+                relayedBytes[0] += unit.payload().getLength();
+            }
+        });
+
+        cluster.runByteLoad(3000, 3000, HONEST_INDEXES);
+
+        assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
+        assertThat(relayedBytes[0]).isZero();
+        assertThat(cluster.getStatus(1).quorumRound() - round).isGreaterThan(45);
+    }
+
+    /** Each of the liars' units has 512 signatures, and the pacer passes 10,000 a second. */
+    @Test
+    void floodOfUnstagedUnitsStopsBeingOrdered() {
+        startCluster(script -> script.lies = List.of(
+                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.FLOOD_INSTRUCTIONS, List.of(5, 6), 2),
+                Fault.createLie(0, Fault.NO_END_SECONDS, FaultAction.SKIP_STAGING, List.of(5, 6), 2)));
+        cluster.runByteLoad(2000, 500, HONEST_INDEXES);
+        long height = cluster.getReportedHeight();
+
+        cluster.runByteLoad(2000, 500, HONEST_INDEXES);
+
+        assertThat(cluster.getReportedHeight() - height).isGreaterThan(35);
+        assertThat(cluster.readBlocks(0, cluster.getStatus(0).certifiedHeight()).stream()
+                        .skip(height)
+                        .flatMap(block -> block.batch().stream()))
+                .noneMatch(unit -> unit.reference().creator() >= 5);
+    }
+
+    /** Otherwise validator 0 would wait for confirmations of units that nobody stages. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1500, 3000})
+    void demandToOneValidatorReachesAllSlowsNoRoundAndEnds(int durationMillis) {
+        startCluster(script -> script.byzantineIndexes = List.of(5, 6));
+        cluster.runByteLoad(500, 2000, HONEST_INDEXES);
+        long round = cluster.getStatus(0).quorumRound();
+
+        for (int count = 0; count < 10; count++) {
+            cluster.getByzantinePeer(6).network.send(0, new StagingDemand(durationMillis));
+            cluster.runByteLoad(300, 2000, HONEST_INDEXES);
+        }
+
+        assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
+        assertThat(cluster.getStatus(0).quorumRound() - round).isGreaterThan(55);
+        cluster.runByteLoad(durationMillis + 3000, 2000, HONEST_INDEXES);
+        long stagedCount = cluster.getEventCount("staged_units");
+        cluster.runByteLoad(500, 2000, HONEST_INDEXES);
+        assertThat(cluster.getEventCount("staged_units")).isPositive().isEqualTo(stagedCount);
+        cluster.runFor(500);
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(2L * (7000 + durationMillis / 10 * 10));
+    }
+
+    @Test
+    void restartedValidatorLearnsOfTheDemand() {
+        startCluster(script -> script.byzantineIndexes = List.of(6));
+        cluster.stopValidator(0);
+        cluster.runFor(500);
+        cluster.getByzantinePeer(6).network.send(1, new StagingDemand(60_000));
+        cluster.runFor(1000);
+        cluster.startValidator(0);
+        cluster.waitUntilAll("the restart", status -> status.phase() == CoreStatus.Phase.ACTIVE);
+
+        cluster.runByteLoad(500, 1000, List.of(0));
+        cluster.runFor(500);
+
+        assertThat(cluster.getEventCount("staged_units")).isPositive();
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(500);
+    }
+
+    private void startCluster(Consumer<ClusterScript> customizer) {
+        cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            customizer.accept(script);
+        });
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof StagingDemand) {
+                demandingIndexes.add(delivery.sender());
+            }
+        });
+    }
+}

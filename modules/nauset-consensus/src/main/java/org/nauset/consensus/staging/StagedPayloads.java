@@ -37,7 +37,7 @@ public final class StagedPayloads {
     /** How long the copy of a creator that delivers its payloads may take after a quorum has voted. */
     private static final long COPY_TIMEOUT_MILLIS = 250;
 
-    /** A creator without a delivery in so many rounds is not expected to deliver. */
+    /** A creator whose copies trail the votes by so many rounds is not expected to deliver. */
     private static final int MAX_DELIVERY_GAP_ROUNDS = 8;
 
     /** A creator's queries make this validator repeat a vote at most this often. */
@@ -92,6 +92,7 @@ public final class StagedPayloads {
 
     // These are by creator.
     private final long[] deliveredRounds;
+    private final long[] missingRounds;
     private final long[] penaltyEndRounds;
     private final long[] expensiveEndRounds;
     private final double[] droppedSizes;
@@ -119,6 +120,7 @@ public final class StagedPayloads {
         server = new PayloadServer(context, graph, slots);
         decoder = new StagedUnitDecoder(committee, server);
         deliveredRounds = new long[context.getValidatorCount()];
+        missingRounds = new long[context.getValidatorCount()];
         penaltyEndRounds = new long[context.getValidatorCount()];
         expensiveEndRounds = new long[context.getValidatorCount()];
         droppedSizes = new double[context.getValidatorCount()];
@@ -343,9 +345,7 @@ public final class StagedPayloads {
         if (slot.votes.addVote(voter, digestPrefix, flags)) {
             int ownFlags = PayloadVotes.CONFIRMED;
             if (!slot.hasPayload(digestPrefix) && !callbacks.isLagging()) {
-                long deliveredRound = deliveredRounds[slot.creator];
-                boolean isInFlight =
-                        deliveredRound < slot.round && deliveredRound >= slot.round - MAX_DELIVERY_GAP_ROUNDS;
+                boolean isInFlight = recordMissingPayload(slot);
                 fetcher.addFetch(
                         slot.createKey(digestPrefix), slot.votes.copyHolders(), isInFlight ? COPY_TIMEOUT_MILLIS : 0);
                 ownFlags |= isInFlight ? 0 : PayloadVotes.WITHHELD;
@@ -355,6 +355,15 @@ public final class StagedPayloads {
             slot.isConfirmed = true;
             callbacks.handleConfirmedPayload(slot.creator);
         }
+    }
+
+    /** Returns false if the creator has skipped the payload, or an earlier one has been missing for long. */
+    private boolean recordMissingPayload(PayloadSlot slot) {
+        long deliveredRound = deliveredRounds[slot.creator];
+        if (missingRounds[slot.creator] <= deliveredRound) {
+            missingRounds[slot.creator] = slot.round;
+        }
+        return deliveredRound < slot.round && slot.round < missingRounds[slot.creator] + MAX_DELIVERY_GAP_ROUNDS;
     }
 
     private void answerQuery(PayloadSlot slot, PayloadKey key) {

@@ -175,7 +175,7 @@ class StagedPayloadsTest {
         assertThat(cluster.getStatus(0).newestRounds().get(3)).isZero();
     }
 
-    /** A payload is 0.9 full, so eleven fill the window, and three more overflow it. */
+    /** A payload is 0.9 full, so twelve fill the window, and three more overflow it. */
     @Test
     void creatorThatOverflowsItsWindowIsNotReadForAWhile() {
         startWithLiar();
@@ -189,7 +189,7 @@ class StagedPayloadsTest {
         }
         cluster.runFor(1000);
 
-        assertThat(deliveredCount[0]).isEqualTo(14);
+        assertThat(deliveredCount[0]).isEqualTo(15);
         cluster.waitUntil("the end of the pause", () -> deliveredCount[0] == 16);
     }
 

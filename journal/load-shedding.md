@@ -29,7 +29,7 @@ grants what a gateway asks for, so nothing is refused.
 | Is it short of CPU? | Beacon tasks take over 12 ms on average, until their result | Their work is constant, the time includes steal and two hand-offs, and no peer can raise it |
 | Is it slower than others? | Over 35% of the peers' shares arrive before its own is signed, or its checks pause its units | By the triangle inequality, distance makes no share early. An average host has 11% |
 | How many may shed? | The f / 3 with the longest task times, by their notices | Beside f faulty validators the others then check 64% of the signatures, not 53%. An overload of all cannot cascade |
-| When do gateways move? | Over 50% of the shares are still early 1.5 s later | A gateway that moves meets a censor one time in three |
+| When do gateways move? | Over 70% of the shares are still early 1.5 s later | A gateway that moves meets a censor one time in three |
 | When does it end? | One level per 30 s without evidence | Shedding removes its own evidence |
 
 ## Simulation
@@ -57,7 +57,8 @@ With 22 validators, 6,000/s and one host with 0.5 cores, on the present model, t
 | Flood signatures, and attest nothing | 4 | 4,263 | 1,042 |
 | The same | 5, always staging | 24,412; 2,196 unfinished | 24,281; 1,908 unfinished |
 
-In the last row no quorum needs the slow host, and the p99 of the finished envelopes is 0.7 s. The others are probably those that the run goes on submitting to that host, which a gateway would resend.
+In the last row no quorum needs the slow host, and the p99 of the finished envelopes is 0.7 s. The others are probably those that the run goes on submitting to that host. With 1,000 production gateways,
+4,000/s and staging on demand, all finished: the worst window was 1,960 ms either way, and the worst member had 3,891 ms without shedding and 2,975 with it.
 
 ## On 64 hosts
 
@@ -79,6 +80,7 @@ The rest of both misses was a storm of resends.
 | A task time threshold that rises with the number of shedding peers | Four of five equally slow hosts got a slot, and the fifth set the pace |
 | The median of five task times | Not run. A CPU quota stops the process during a minority of the tasks, so it became a mean |
 | Ranks without a margin | Equally slow validators displaced one another several times a second. A newcomer must now be 1.5 times slower |
+| Moving gateways at 50% | Under a flood on hosts, validators with tasks of 15 to 23 ms reached 60%, and sent their gateways to peers that were as busy |
 | No attestations while shedding | The checks that were already queued were wasted |
 
 ### Priorities

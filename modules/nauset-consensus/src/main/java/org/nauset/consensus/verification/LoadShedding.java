@@ -37,8 +37,8 @@ public final class LoadShedding {
     /** Of the peers' shares, those that precede the own one. It is 0.1 on an average host, and below 0.5 on average by symmetry. */
     private static final double MIN_EARLY_FRACTION = 0.35;
 
-    /** Moving gateways costs more than moving checks, and may take them to a censor. */
-    private static final double MIN_GATEWAY_EARLY_FRACTION = 0.5;
+    /** Moving gateways may take them to a censor. Under a flood, ordinary hosts reach 0.6. */
+    private static final double MIN_GATEWAY_EARLY_FRACTION = 0.7;
 
     /** The time constant of that fraction. Gateways move only if it is still high this long after the checks have moved. */
     private static final long AVERAGED_MILLIS = 1500;

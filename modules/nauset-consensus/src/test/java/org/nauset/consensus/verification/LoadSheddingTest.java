@@ -50,7 +50,7 @@ class LoadSheddingTest implements Clock {
         isEarly = _ -> false;
         assertThat(runBlocks(5000)).isEqualTo(Level.SIGNATURE_CHECKS);
         isEarly = _ -> true;
-        assertThat(runBlocks(1200)).isEqualTo(Level.GATEWAYS);
+        assertThat(runBlocks(2000)).isEqualTo(Level.GATEWAYS);
     }
 
     /** As measured on a host that had lost 1.5 of its 4 cores. */
@@ -60,6 +60,8 @@ class LoadSheddingTest implements Clock {
         isEarly = peer -> peer % 2 == 0;
 
         assertThat(runBlocks(2000)).isEqualTo(Level.SIGNATURE_CHECKS);
+        isEarly = peer -> peer > 12;
+        assertThat(runBlocks(10_000)).isEqualTo(Level.SIGNATURE_CHECKS);
     }
 
     @Test

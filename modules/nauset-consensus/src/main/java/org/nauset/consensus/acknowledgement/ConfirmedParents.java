@@ -37,7 +37,7 @@ import org.nauset.protocol.encoding.Digest;
  * staged payload or, failing that, the unit itself. Otherwise it is also linkable once it has passed a pacer. See docs/protocol.md#staged-payloads and journal/staged-payloads.md.
  */
 public final class ConfirmedParents implements ParentPolicy {
-    /** In a {@link SenderWindows window}, a full unit counts as so many. Honest validators send few that are not confirmed. */
+    /** In a {@link SenderWindows window}, a full unit that is deferred counts as so many. Those of honest validators rarely wait. */
     private static final int FULL_UNIT_WEIGHT = 4;
 
     /** If unstaged units would wait this long for the pacer, this validator demands staging. */
@@ -165,7 +165,7 @@ public final class ConfirmedParents implements ParentPolicy {
             claimConfirmation(vote);
         }
         if (state.isDeferred) {
-            windows.chargeUnit(state, computeWeight(cost));
+            windows.chargeUnit(state, computeWeight(cost), limits.computeFraction(cost));
             paceIfUnenforced(vote);
         }
         if (vote.getCreator() == context.getOwnIndex()

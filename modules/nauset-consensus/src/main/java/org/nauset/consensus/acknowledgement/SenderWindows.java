@@ -20,7 +20,7 @@ public final class SenderWindows {
     /** A full window still admits one unit at this interval, so it can delay rounds but never stop them. */
     private static final long FULL_WINDOW_INTERVAL_MILLIS = 2000;
 
-    private record Charge(UnitState state, double size, long admittedHeight) {}
+    private record Charge(UnitState state, double size, double releasedSize, long admittedHeight) {}
 
     private static final class Window {
         final List<Charge> charges = new ArrayList<>();
@@ -68,11 +68,12 @@ public final class SenderWindows {
         return false;
     }
 
-    void chargeUnit(UnitState state, double size) {
+    /** @param releasedSize replaces size once the unit is not deferred */
+    void chargeUnit(UnitState state, double size, double releasedSize) {
         if (!history.isOrdered(state.getReference())) {
             Window window = getWindow(
                     state.unit.getArrival().sourcePeer(), state.getReference().creator());
-            window.charges.add(new Charge(state, size, history.getHeight()));
+            window.charges.add(new Charge(state, size, releasedSize, history.getHeight()));
             window.chargedMillis = context.getNowMillis();
         }
     }
@@ -93,7 +94,7 @@ public final class SenderWindows {
             if (charge.state().isDeferred
                     || charge.state().awaitsQuorum()
                     || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
-                usedSize += charge.size();
+                usedSize += charge.state().isDeferred ? charge.size() : charge.releasedSize();
             }
         }
         if (usedSize < windowSize) {

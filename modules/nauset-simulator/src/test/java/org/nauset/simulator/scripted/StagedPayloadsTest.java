@@ -1,5 +1,7 @@
 package org.nauset.simulator.scripted;
 
+import org.nauset.consensus.message.WithholdingReport;
+
 import java.util.ArrayList;
 import org.nauset.protocol.encoding.Bytes;
 import java.util.Collections;
@@ -341,6 +343,8 @@ class StagedPayloadsTest {
     private void startWithLiar() {
         startCluster(script -> script.byzantineIndexes = List.of(3));
         liar = cluster.getByzantinePeer(3);
+        // These reports would keep its units unlinked whatever the votes are.
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof WithholdingReport);
     }
 
     /** Observes the votes of sender for the liar's staged payloads, as validator 1 receives them. */

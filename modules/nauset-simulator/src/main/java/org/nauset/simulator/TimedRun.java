@@ -249,6 +249,8 @@ final class TimedRun {
                         "relayed_payloads",
                         "unit_votes",
                         "staging_demands",
+                        "unstaged_admissions",
+                        "full_staging_windows",
                         "forwarding_timeouts")
                 .forEach(name -> summary.put(name, context.coverage().getCount(name)));
         // An average honest validator's, over the whole run.

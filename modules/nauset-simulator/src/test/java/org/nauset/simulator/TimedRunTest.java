@@ -130,7 +130,7 @@ class TimedRunTest {
     }
 
     /** Asserts that every instruction finishes, because the percentiles omit the others. */
-    private static Map<String, Long> measureLatency(long seed, int validatorCount, String options) {
+    static Map<String, Long> measureLatency(long seed, int validatorCount, String options) {
         TimedRun run = CommandLine.populateCommand(new TimedRun(), options.split(" ", -1));
         StringWriter output = new StringWriter();
         run.measureLatency(seed, validatorCount, new PrintWriter(output));

@@ -158,9 +158,6 @@ public final class ConfirmedParents implements ParentPolicy {
         votes.addValue(unit.getReference().round(), vote.getCreator(), vote);
         deferredUnits.add(vote);
         vote.isUnenforced = !mode.isEnforcedEverywhere(unit.getReference());
-        if (vote.isUnenforced) {
-            context.ports().tracer().recordUnenforcedUnit(unit.getReference());
-        }
         if (payloads.hasSlots()) {
             claimConfirmation(vote);
         }

@@ -15,9 +15,6 @@ public interface CoreTracer {
 
     default void recordAdmission(UnitReference unit, int payloadBytes) {}
 
-    /** Some honest validator may not enforce staging for this admitted unit. */
-    default void recordUnenforcedUnit(UnitReference unit) {}
-
     default void recordLinkableUnit(UnitReference unit) {}
 
     /** The staged payloads of creator in memory have grown to this size. */

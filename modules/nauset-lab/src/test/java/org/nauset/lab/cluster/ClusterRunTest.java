@@ -80,6 +80,28 @@ class ClusterRunTest {
     }
 
     @Test
+    void tracesEveryValidatorBesideAThrottledOne() throws Exception {
+        Path scenario = writeScenario("\"none\"", """
+                {"at_seconds": 1, "until_seconds": 2, "action": "shared_cores", "validators": [0], "core_count": 1.5}""", DRAIN_SECONDS);
+        Path traces = directory.resolve("traces");
+
+        assertEverythingFinalized(startLab(
+                        "run",
+                        scenario,
+                        "--output-dir",
+                        directory.resolve("output"),
+                        "--jvm-option=-Dnauset.trace=" + traces)
+                .waitForSummary());
+
+        for (int index = 0; index < 4; index++) {
+            assertThat(Files.readAllLines(traces.resolve("trace-" + index + ".txt")))
+                    .filteredOn(line -> !line.isEmpty())
+                    .map(line -> line.substring(0, 1))
+                    .contains("I", "Z", "C", "W", "B", "N", "A", "L", "D", "S", "K", "O");
+        }
+    }
+
+    @Test
     void finalizesEverythingInSharedJvms() throws Exception {
         Path output = directory.resolve("output");
 

@@ -42,7 +42,8 @@
  *   <li>bounded_memory: Retained units and pending bytes stay within their limits.
  *   <li>available_payload: Before an honest validator confirms a staged payload, enough honest ones for a quorum with
  *       the liars have voted as its holders.
- *   <li>confirmed_parents: No honest validator links a liar's large unit that no honest validator has confirmed.
+ *   <li>confirmed_parents: While an honest validator demands staging, it links no large unit of a liar that no honest
+ *       validator has confirmed.
  *   <li>bounded_staging, bounded_log: One creator's staged payloads in memory, and the liars' unconfirmed units in the
  *       log, stay within what the windows permit.
  *   <li><b>When the faults end.</b> kept_blocks: A validator with an archive or without retention still has every block

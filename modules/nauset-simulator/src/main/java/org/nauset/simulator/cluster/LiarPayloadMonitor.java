@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.CoreTracer;
 import org.nauset.consensus.staging.PayloadCost;
@@ -34,6 +35,11 @@ final class LiarPayloadMonitor implements CoreTracer {
     /** A validator that is further behind has no windows. */
     private static final int MAX_LAG_HEIGHTS = 4;
 
+    /** The rounds after its first demand, and the time before the end of its last one, in which a core may link unconfirmed units. */
+    private static final int START_GRACE_ROUNDS = 20;
+
+    private static final long END_GRACE_MICROS = 2_100_000;
+
     private record Charge(double size, long admittedHeight, long admittedMicros) {}
 
     private final SimulatedCluster cluster;
@@ -45,6 +51,10 @@ final class LiarPayloadMonitor implements CoreTracer {
     private final BitSet liars = new BitSet();
     /** The admitted units that are not small, and that no staged payload can release. Oldest first. */
     private final SequencedMap<UnitReference, Charge> unstagedUnits = new LinkedHashMap<>();
+
+    private long demandEndMicros = -1;
+    /** 0 until the first admission after the demand has begun. */
+    private long firstEnforcedRound;
 
     LiarPayloadMonitor(
             SimulatedCluster cluster, int memberIndex, EpochCheckers checkers, Supplier<@Nullable CoreStatus> status) {
@@ -61,9 +71,18 @@ final class LiarPayloadMonitor implements CoreTracer {
                 .forEach(index -> liars.set(committee.findCommitteeIndex(index)));
     }
 
+    /** The core has sent this demand. */
+    void recordDemand(StagingDemand demand) {
+        long nowMicros = cluster.context.getNowMicros();
+        if (nowMicros >= demandEndMicros - EventScheduler.MICROS_PER_MILLI) {
+            firstEnforcedRound = 0;
+        }
+        demandEndMicros = nowMicros + demand.durationMillis() * EventScheduler.MICROS_PER_MILLI;
+    }
+
     @Override
     public void recordStagedSize(int creator, double fullPayloadCount) {
-        if (fullPayloadCount > StagingLimits.OWN_WINDOW_SIZE * 2) {
+        if (fullPayloadCount >= StagingLimits.OWN_WINDOW_SIZE * 2) {
             cluster.context.coverage().incrementCount("full_staging_windows");
         }
         checkCondition(
@@ -81,7 +100,11 @@ final class LiarPayloadMonitor implements CoreTracer {
         }
         cluster.context.coverage().addCount("logged_liar_bytes", payloadBytes);
         PayloadCost cost = new PayloadCost(payloadBytes, 0);
-        if (!checkers.committee().getRules().hasStagedPayloads()
+        if (firstEnforcedRound == 0) {
+            firstEnforcedRound = Math.max(current.quorumRound(), unit.round()) + START_GRACE_ROUNDS;
+        }
+        if (unit.round() < firstEnforcedRound
+                || cluster.context.getNowMicros() >= demandEndMicros - END_GRACE_MICROS
                 || parameters.gcDepth() < MIN_GC_DEPTH
                 || limits.isSmall(cost)
                 || cluster.ledger.getHonestHeight() > current.decidedHeight() + MAX_LAG_HEIGHTS
@@ -101,11 +124,6 @@ final class LiarPayloadMonitor implements CoreTracer {
         if (!unstagedUnits.isEmpty()) {
             checkLogGrowth();
         }
-    }
-
-    @Override
-    public void recordUnenforcedUnit(UnitReference unit) {
-        unstagedUnits.remove(unit);
     }
 
     @Override

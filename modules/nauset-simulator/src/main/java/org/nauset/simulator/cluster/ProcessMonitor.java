@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ final class ProcessMonitor {
 
     private long maxRetainedUnitCount;
     private @Nullable CoreStatus status;
+    private @Nullable LiarPayloadMonitor payloadMonitor;
     private final NavigableMap<Long, Bytes> stagedPayloads = new TreeMap<>();
     private Bytes pipelinedPayload = Bytes.EMPTY;
     private long replayedOwnRound;
@@ -115,7 +117,8 @@ final class ProcessMonitor {
 
     /** For the core of the current epoch. */
     CoreTracer createTracer() {
-        return new LiarPayloadMonitor(cluster, index, checkers, this::findStatus);
+        payloadMonitor = new LiarPayloadMonitor(cluster, index, checkers, this::findStatus);
+        return payloadMonitor;
     }
 
     @Nullable
@@ -314,7 +317,10 @@ final class ProcessMonitor {
                     context.coverage().incrementCount("unit_votes");
                 }
             }
-            case StagingDemand _ -> context.coverage().incrementCount("staging_demands");
+            case StagingDemand demand -> {
+                context.coverage().incrementCount("staging_demands");
+                Objects.requireNonNull(payloadMonitor).recordDemand(demand);
+            }
             case RecoveryReply reply -> checkSentHeader(reply.senderHeader());
             case CheckpointShare share ->
                 cluster.ledger.checkShare(index, checkers.committee().epoch(), share.height(), share.headerDigest());

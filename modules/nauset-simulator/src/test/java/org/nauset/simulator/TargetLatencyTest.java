@@ -1,0 +1,48 @@
+package org.nauset.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Small forms of scenarios/targets, each of which took release 0.4.0 over 3 s. See journal/attack-scenarios.md. */
+class TargetLatencyTest {
+    private static final long PROMISED_P99_MILLIS = 3000;
+
+    private static final String GATEWAYS = "--gateways 100 --seconds 6 ";
+    private static final String NARROW_LINKS = "--payload-bytes 1500 --sized-for 64 --link-bytes-per-second 1500000 ";
+    private static final String SLOW_HOST =
+            "--payload-bytes 300 --host-cores 4 --fixed-costs --slow-hosts 1 --slow-host-cores 0.1 ";
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsThePromiseWhileUnitsOf60KbReachOneValidator() {
+        assertPromise(
+                NARROW_LINKS + "--zipf-gateways 1000 --seconds 8 "
+                        + "--lie FLOOD_FULL_UNITS,WITHHOLD,SILENT_RELAY --shares-recipients --recipient-count 1 --unit-bytes 60000");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void keepsThePromiseUnderMixedLies() {
+        assertPromise(NARROW_LINKS + GATEWAYS + "--lie FLOOD,WITHHOLD,SILENT_RELAY,CENSOR_GATEWAYS,BAD_SHARES");
+    }
+
+    @Test
+    void keepsThePromiseUnderSilentCensorsBesideASlowValidator() {
+        assertPromise(SLOW_HOST + GATEWAYS + "--lie SILENCE,CENSOR");
+    }
+
+    @Test
+    void keepsThePromiseWhenAQuorumNeedsAValidatorThatHasLagged() {
+        assertPromise(SLOW_HOST + GATEWAYS + "--crashed 2");
+    }
+
+    private static void assertPromise(String options) {
+        Map<String, Long> summary =
+                TimedRunTest.measureLatency(1, 7, "--profile atlantic --fault-at-seconds 4 " + options);
+
+        assertThat(summary.get("worst_window_p99_ms")).as("%s", summary).isLessThan(PROMISED_P99_MILLIS);
+    }
+}

@@ -20,6 +20,7 @@ class PayloadAttackTest {
             FLOOD_FULL_UNITS,EQUIVOCATE_PAYLOADS,FALSE_ACKNOWLEDGEMENTS      | liar_payload_variants liar_false_votes
             FLOOD_FULL_UNITS,FORK_PER_PEER                                   | liar_staged_units
             CONFIRM_TO_CREATOR,FLOOD                                         | liar_confirmations_to_creators liar_payload_requests
+            FALSE_REPORTS                                                    | liar_false_reports staged_units
             REUSE_PAYLOADS                                                   | liar_reused_payloads liar_staged_units
             """)
     void keepsThePromiseWhileStagingIsDemanded(String lies, String expectedCounters) {

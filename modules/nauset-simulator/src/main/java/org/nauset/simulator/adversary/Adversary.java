@@ -241,6 +241,7 @@ public final class Adversary {
             case FALSE_PAYLOAD_HINTS -> new FalsePayloadHintsBehavior(context);
             case SKIP_STAGING -> new SkipStagingBehavior(context);
             case DEMAND_STAGING -> new DemandStagingBehavior(context, fault, faultTimeSeconds);
+            case FALSE_REPORTS -> new FalseReportsBehavior(context);
             case SILENCE -> new SilenceBehavior(context);
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);

@@ -38,7 +38,8 @@ final class LyingFaults {
             FaultAction.REUSE_PAYLOADS,
             FaultAction.FALSE_PAYLOAD_HINTS,
             FaultAction.SKIP_STAGING,
-            FaultAction.DEMAND_STAGING);
+            FaultAction.DEMAND_STAGING,
+            FaultAction.FALSE_REPORTS);
 
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 

@@ -57,6 +57,7 @@ public enum FaultAction {
     FALSE_PAYLOAD_HINTS(Category.LYING),
     SKIP_STAGING(Category.LYING),
     DEMAND_STAGING(Category.LYING),
+    FALSE_REPORTS(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */

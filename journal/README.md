@@ -32,7 +32,8 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [flood-pacing](flood-pacing.md) | Rounds do not outrun the signature checks | Current; continued by [acknowledged-parents](acknowledged-parents.md) |
 | [acknowledged-parents](acknowledged-parents.md) | A large unit is linked only once a quorum holds it | Its rules for heavy units are replaced by [ordinary-units](ordinary-units.md) |
 | [link-budget](link-budget.md) | A budget for linking unacknowledged units, which failed on hosts | Replaced by [ordinary-units](ordinary-units.md) |
-| [ordinary-units](ordinary-units.md) | Which units are heavy, and their pacer | Current; its rule for suspected creators is narrowed by [pipelined-payloads](pipelined-payloads.md) |
+| [ordinary-units](ordinary-units.md) | Which units are heavy, and their pacer | Protocol version 4 only; its rule for suspected creators is narrowed by [pipelined-payloads](pipelined-payloads.md) |
+| [staged-payloads](staged-payloads.md) | Payloads that a quorum confirms before their units, on demand | Current |
 | [unit-relays](unit-relays.md) | Subscriptions for withheld units | Current |
 | [backlog-fetch](backlog-fetch.md) | Fetching many rounds from one peer | Current |
 | [withheld-shares](withheld-shares.md) | Rounds do not outrun a validator whose shares are needed | Current |

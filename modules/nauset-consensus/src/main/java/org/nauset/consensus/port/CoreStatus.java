@@ -1,7 +1,9 @@
 package org.nauset.consensus.port;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.nauset.protocol.genesis.Committee;
 
 /**
  * An immutable view of the core's progress.
@@ -41,10 +43,29 @@ public record CoreStatus(
         List<Long> quorumCompletionCounts,
         Map<RoundWait, Long> roundWaitMillis,
         boolean isOwnUnitPending) {
+    /** A distant validator's units arrive up to two rounds late. */
+    private static final int ACTIVE_ROUND_COUNT = 3;
+
+    /** Twice the interval of idle rounds. */
+    private static final long PAUSE_MILLIS = 1000;
 
     /** The lowest height that backfill has yet to fetch, or 0. */
     public long missingBlockHeight() {
         return Math.max(0, backfill.missingHeights().getFirst());
+    }
+
+    /** The member indexes of the validators with a unit from the last ACTIVE_ROUND_COUNT rounds, except the muted ones. None during a pause. */
+    public BitSet findActiveMembers(Committee committee) {
+        BitSet members = new BitSet();
+        if (millisSinceCheckpoint >= PAUSE_MILLIS) {
+            return members;
+        }
+        for (int index = 0; index < Math.min(newestRounds.size(), committee.getValidatorCount()); index++) {
+            if (newestRounds.get(index) > quorumRound - ACTIVE_ROUND_COUNT && !mutedValidators.contains(index)) {
+                members.set(committee.members().get(index).memberIndex());
+            }
+        }
+        return members;
     }
 
     /** This status, as it is after ageMillis without a step of the core. */

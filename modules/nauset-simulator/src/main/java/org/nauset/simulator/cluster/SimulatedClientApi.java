@@ -10,6 +10,7 @@ import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EpochStatus;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.simulator.adversary.ClientTreatment;
@@ -55,6 +56,14 @@ record SimulatedClientApi(SimulatedValidator validator) implements ClientApi {
         return process == null || process.findStatus() == null
                 ? null
                 : process.getRegistry().findClient(clientId);
+    }
+
+    @Override
+    public Committee getCommittee() {
+        return Objects.requireNonNull(validator.findProcess())
+                .getEpochStatus()
+                .epoch()
+                .committee();
     }
 
     @Override

@@ -8,6 +8,7 @@ import org.nauset.consensus.ledger.ClientRecord;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.protocol.grpc.FreshnessProof;
 import org.nauset.simulator.adversary.ClientTreatment;
@@ -37,6 +38,9 @@ public interface ClientApi {
 
     /** That of the running process. */
     CreditAllocator getCredit();
+
+    /** The committee to which {@link #findStatus} refers. Call only while that is not null. */
+    Committee getCommittee();
 
     /** Does nothing while the validator is down or paused. rejectionHandler gets refusals at once, and skips later. */
     void submitEnvelopes(List<Envelope> envelopes, BiConsumer<Envelope, ApiError> rejectionHandler);

@@ -1,5 +1,6 @@
 package org.nauset.simulator.workload;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
@@ -94,6 +95,9 @@ final class SimulatedConnection implements GatewayConnection {
                             .setInitialCredit(validator
                                     .getCredit()
                                     .getInitialLimit(ports.getIdentity().memberIndex()))
+                            .setActiveValidators(ByteString.copyFrom(coreStatus
+                                    .findActiveMembers(validator.getCommittee())
+                                    .toByteArray()))
                             .setLowestOpenSequence(client.getLowestOpenSequence() + excess)
                             .setNextOrdinal(client.getNextOrdinal() + excess)
                             .build();

@@ -107,6 +107,26 @@ class GatewayRoutingTest {
                 2500);
     }
 
+    /** Payloads are staged, and an attempt takes 1.5 s from the onset. With resends at every timeout, the load doubled for 2 s. */
+    @ParameterizedTest
+    @CsvSource({"KILL, false", "SILENT_CENSOR, false", "SILENT_CENSOR, true"})
+    void resendsOnlyLostEnvelopesWhileOnlyAQuorumIsActive(Incident incident, boolean isOrdered) {
+        Summary summary = runStagedScenario(incident, isOrdered, 150);
+
+        assertLatency(summary, 2500, 1800);
+        assertThat(summary.memberWindowP99Millis()).as("%s", summary).isLessThanOrEqualTo(3000);
+        assertThat(summary.peakAdmissionPercent()).as("%s", summary).isLessThanOrEqualTo(130);
+    }
+
+    /** The censors create units, so no report reveals them. With one copy per timeout, the window is 3.1 s and the worst member has 4.9 s. */
+    @Test
+    void hedgesInTimeWhileActiveValidatorsCensor() {
+        Summary summary = runStagedScenario(Incident.CENSOR, false, 130);
+
+        assertLatency(summary, 2800, 2000);
+        assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(3000);
+    }
+
     /** With a full window on each link, the worst window is 2,020 ms and the busiest gateways' members have 3,300 ms. */
     @Test
     void busyGatewaysSpreadOverNearValidators() {
@@ -211,6 +231,11 @@ class GatewayRoutingTest {
     /** If all gateways start during the incident, their applications supply the numbers. */
     private static Summary runScenario(Incident incident, Network network) {
         return runScenario(createScenario(incident, network).withSuppliedSequences());
+    }
+
+    private static Summary runStagedScenario(Incident incident, boolean isOrdered, int roundMillis) {
+        return runScenario(new ModelScenario(incident, Network.ATLANTIC, 64, SCALE, isOrdered, true, 1)
+                .withVariation(ModelVariation.NONE.withRounds(ModelVariation.Rounds.createStaged(roundMillis, 0))));
     }
 
     private static ModelScenario createScenario(Incident incident, Network network) {

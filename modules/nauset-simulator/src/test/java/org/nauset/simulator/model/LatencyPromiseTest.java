@@ -31,7 +31,6 @@ class LatencyPromiseTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void meetsTheLatencyPromiseUnderMixedLiesOnTheGlobalNetwork() {
         assertLatencyUnderMixedLies(true);
     }

@@ -3,6 +3,7 @@ package org.nauset.simulator.model;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -68,6 +69,7 @@ final class ModelCluster {
     private final Map<Integer, Long> timestampsByHeight = new HashMap<>();
     private int nowMillis;
     private int round;
+    private int stallMillis;
     private long roundStartMillis;
     private long roundInstructionCount;
 
@@ -94,6 +96,14 @@ final class ModelCluster {
 
     ModelGateway getGateway(Envelope envelope) {
         return gatewaysById.get(envelope.getClientId());
+    }
+
+    /** As ServiceStatus.findActiveMembers. A round begins when the previous one has a quorum. */
+    BitSet findActiveValidators() {
+        BitSet active = new BitSet();
+        validators.forEach(validator -> active.set(
+                validator.index, validator.newestRound >= round - 3 && validator.getBehavior() != Incident.KILL));
+        return getMillisSinceRound() < 1000 ? active : new BitSet();
     }
 
     int getRound() {
@@ -135,6 +145,7 @@ final class ModelCluster {
                 .filter(scenario::hoardsCredit)
                 .forEach(memberIndex ->
                         validators.forEach(validator -> validator.getAdmission().startHoarding(memberIndex)));
+        stallMillis = scenario.variation().rounds().stallMillis();
         load.startIncident();
     }
 
@@ -161,6 +172,8 @@ final class ModelCluster {
                         .forEach(validator -> validator.setBehavior(selectMixedBehavior(behaviors, validator.index)));
             case CENSOR_ALL_LINKS ->
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(Incident.CENSOR));
+            case SILENT_CENSOR ->
+                validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(incident));
             case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case POWER_LOSS, COLD_START, POWER_LOSS_WITH_WARM_UP, COLD_START_WITH_WARM_UP ->
@@ -216,9 +229,12 @@ final class ModelCluster {
         for (ModelValidator validator : voters) {
             ModelValidator.Unit unit = validator.createUnit(previousInstructionCount);
             int latenessRounds = (validator.index % 3 == 2 ? 1 : 0) + (random.nextInt(20) == 0 ? 1 : 0);
-            validator.orderedHeight = Math.max(validator.orderedHeight, round + latenessRounds);
+            validator.orderedHeight = Math.max(
+                    validator.orderedHeight,
+                    round + scenario.variation().rounds().stagingCount() + latenessRounds);
             unitsByHeight.put(validator.orderedHeight, unit);
             roundInstructionCount += unit.envelopes().size();
+            measurements.recordUnit(unit.envelopes().size(), nowMillis);
             signatureCount += unit.signatureCount();
             roundWork += scenario.scale()
                     * (unit.envelopes().size() * instructionCost + unit.signatureCount() * SHARED_SIGNATURE_COST);
@@ -238,8 +254,11 @@ final class ModelCluster {
                     scenario.scale() * signatureCount * SHARED_SIGNATURE_COST / VERIFICATION_CORE_COUNT);
         }
         scheduleTask(
-                (long) (Math.max(scenario.getRoundMillis(nowMillis), processorMillis) * random.nextDouble(0.9, 1.1)),
+                stallMillis
+                        + (long) (Math.max(scenario.getRoundMillis(nowMillis), processorMillis)
+                                * random.nextDouble(0.9, 1.1)),
                 this::runRound);
+        stallMillis = 0;
     }
 
     private void certifyBlock(int height) {

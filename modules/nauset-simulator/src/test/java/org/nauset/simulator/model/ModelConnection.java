@@ -1,5 +1,6 @@
 package org.nauset.simulator.model;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,6 +193,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
         while (streamOrdinal >= 0
                 && streamOrdinal < receipts.size()
                 && behavior != Incident.FREEZE
+                && behavior != Incident.SILENT_CENSOR
                 && behavior != Incident.WITHHOLD_RECEIPTS) {
             long height = receipts.get(streamOrdinal).checkpoint().header().height();
             List<Receipt> batch = new ArrayList<>();
@@ -238,6 +240,10 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
         if (cluster.scenario.usesCredit(gateway.memberIndex)) {
             builder.setInitialCredit(getAllocator().getInitialLimit(gateway.memberIndex));
             promisedLimit = Math.max(promisedLimit, builder.getInitialCredit());
+        }
+        if (cluster.scenario.skipsDuplicates()) {
+            builder.setActiveValidators(
+                    ByteString.copyFrom(cluster.findActiveValidators().toByteArray()));
         }
         GatewayStatus status = validator.isCurrent() ? builder.build() : null;
         sendToGateway(() -> listener.handleStatus(status));

@@ -20,6 +20,9 @@ final class ModelMeasurements {
      * @param minWindowRate the receipts per second in the worst 10 s after the onset, at scale 1
      * @param ignoringPercent of the receipts of members above their share, those of members without credit
      * @param creditWindowP99Millis like windowP99Millis, of the members that observe credit
+     * @param memberWindowP99Millis of the worst member, in the 10 s of submission time from the onset
+     * @param peakAdmissionPercent the envelopes that validators admitted in the worst 2 s, in percent of the rate before the onset
+     * @param peakUnitPercent the same for the envelopes in units
      */
     record Summary(
             long windowP99Millis,
@@ -36,7 +39,10 @@ final class ModelMeasurements {
             long homePercent,
             long minWindowRate,
             long ignoringPercent,
-            long creditWindowP99Millis) {}
+            long creditWindowP99Millis,
+            long memberWindowP99Millis,
+            long peakAdmissionPercent,
+            long peakUnitPercent) {}
 
     long openCount;
     long copyCount;
@@ -49,6 +55,9 @@ final class ModelMeasurements {
     private final int[][] latenciesBySecond = new int[ModelScenario.END_MILLIS / 1000][BUCKET_COUNT];
     private final int[][] creditLatenciesBySecond = new int[ModelScenario.END_MILLIS / 1000][BUCKET_COUNT];
     private final int[][] latenciesByMember;
+    private final int[][] onsetLatenciesByMember;
+    private final int[] admissionsBySecond = new int[ModelScenario.END_MILLIS / 1000];
+    private final int[] unitEnvelopesBySecond = new int[ModelScenario.END_MILLIS / 1000];
     private final int[] receiptsBySecond = new int[ModelScenario.END_MILLIS / 1000];
     private long finalCount;
     private long refusedCount;
@@ -58,6 +67,7 @@ final class ModelMeasurements {
     ModelMeasurements(ModelScenario scenario) {
         this.scenario = scenario;
         latenciesByMember = new int[scenario.validatorCount()][BUCKET_COUNT];
+        onsetLatenciesByMember = new int[scenario.validatorCount()][BUCKET_COUNT];
     }
 
     void resetCounts() {
@@ -68,6 +78,14 @@ final class ModelMeasurements {
         handshakeCount = 0;
         taskCount = 0;
         finalCount = 0;
+    }
+
+    void recordAdmission(long nowMillis) {
+        addCount(admissionsBySecond, 1, nowMillis);
+    }
+
+    void recordUnit(int envelopeCount, long nowMillis) {
+        addCount(unitEnvelopesBySecond, envelopeCount, nowMillis);
     }
 
     void recordRefusal(int memberIndex) {
@@ -85,6 +103,9 @@ final class ModelMeasurements {
         }
         if (submissionMillis >= ModelScenario.ONSET_MILLIS && scenario.isWithinShare(memberIndex)) {
             latenciesByMember[memberIndex][bucket]++;
+            if (submissionMillis < ModelScenario.ONSET_MILLIS + 10_000) {
+                onsetLatenciesByMember[memberIndex][bucket]++;
+            }
         }
         if (nowMillis < ModelScenario.END_MILLIS) {
             receiptsBySecond[(int) (nowMillis / 1000)]++;
@@ -118,7 +139,25 @@ final class ModelMeasurements {
                         * scenario.scale()
                         / 10,
                 100 * ignoringReceiptCount / Math.max(1, heavyReceiptCount),
-                computeWorstP99(creditLatenciesBySecond, onsetSecond - 10, 10));
+                computeWorstP99(creditLatenciesBySecond, onsetSecond - 10, 10),
+                computeWorstP99(onsetLatenciesByMember, 0, 1),
+                computePeakPercent(admissionsBySecond),
+                computePeakPercent(unitEnvelopesBySecond));
+    }
+
+    private static void addCount(int[] countsBySecond, int count, long nowMillis) {
+        if (nowMillis < ModelScenario.END_MILLIS) {
+            countsBySecond[(int) (nowMillis / 1000)] += count;
+        }
+    }
+
+    private static long computePeakPercent(int[] countsBySecond) {
+        int onsetSecond = ModelScenario.ONSET_MILLIS / 1000;
+        long peakCount = IntStream.range(onsetSecond, countsBySecond.length - 1)
+                .map(second -> countsBySecond[second] + countsBySecond[second + 1])
+                .max()
+                .orElseThrow();
+        return 100 * peakCount / Math.max(1, countsBySecond[onsetSecond - 2] + countsBySecond[onsetSecond - 1]);
     }
 
     private long computePercent(long count) {

@@ -135,7 +135,9 @@ record ModelScenario(
         FALSE_RECEIPTS,
         /** A censor's unit holds a copy that is never ordered, so honest validators hold theirs for four rounds. */
         FORGED_COPY,
-        /** All of those behaviors, while forks slow the rounds. */
+        /** f validators censor, create no units and withhold receipts, but answer status calls and grant credit. */
+        SILENT_CENSOR,
+        /** The behaviors from KILL to FORGED_COPY, while forks slow the rounds. */
         MIXED,
         /** As MIXED, and the first round takes 3 s. */
         MIXED_AFTER_STALL,
@@ -258,6 +260,9 @@ record ModelScenario(
 
     /** The duration of a round while processors have time to spare. */
     int getRoundMillis(long nowMillis) {
+        if (nowMillis >= ONSET_MILLIS && variation.rounds().incidentMillis() > 0) {
+            return variation.rounds().incidentMillis();
+        }
         int settledMillis = nowMillis < ONSET_MILLIS
                 ? network.healthyRoundMillis
                 : switch (incident) {

@@ -36,6 +36,10 @@ final class ModelValidator {
     final int index;
     final Set<ModelConnection> connections = new LinkedHashSet<>();
     long votingMillis;
+
+    /** The round of the newest unit. */
+    int newestRound;
+
     /** The block that orders the newest unit. */
     int orderedHeight;
 
@@ -87,7 +91,10 @@ final class ModelValidator {
     }
 
     boolean isVoting() {
-        return behavior != Incident.KILL && behavior != Incident.FREEZE && cluster.getMillis() >= votingMillis;
+        return behavior != Incident.KILL
+                && behavior != Incident.FREEZE
+                && behavior != Incident.SILENT_CENSOR
+                && cluster.getMillis() >= votingMillis;
     }
 
     boolean isCurrent() {
@@ -153,7 +160,7 @@ final class ModelValidator {
         long roundMillis = cluster.scenario.getRoundMillis(cluster.getMillis());
         timeoutMillis = Math.min(timeoutMillis, Math.max(1000, Math.min(2500, 12 * roundMillis)));
         switch (behavior) {
-            case CENSOR -> {}
+            case CENSOR, SILENT_CENSOR -> {}
             case CENSOR_SOME -> {
                 if (sequence % 10 != 0) {
                     admitCopy(connection, envelope);
@@ -181,6 +188,7 @@ final class ModelValidator {
 
     /** @param instructionCount of all units of the previous round */
     Unit createUnit(long instructionCount) {
+        newestRound = cluster.getRound();
         SubmissionQueue queue = admission.queue;
         admission.startUnit(instructionCount);
         // The intervals are those of NonceQueue.
@@ -197,7 +205,12 @@ final class ModelValidator {
         for (Envelope envelope : envelopes) {
             payload.addEnvelope(envelope);
             if (!envelope.isOrdered()) {
-                cluster.getGateway(envelope).unitRounds.putIfAbsent(envelope.getFirstSequence(), cluster.getRound());
+                cluster.getGateway(envelope)
+                        .unitRounds
+                        .putIfAbsent(
+                                envelope.getFirstSequence(),
+                                cluster.getRound()
+                                        + cluster.scenario.variation().rounds().stagingCount());
             }
         }
         return new Unit(queue, envelopes, payload.getEnvelopeCount(), List.of());
@@ -207,6 +220,7 @@ final class ModelValidator {
         if (!isCurrent()) {
             connection.rejectEnvelope(envelope, ErrorCode.UNAVAILABLE);
         } else if (!admission.isFinal(envelope)) {
+            cluster.measurements.recordAdmission(cluster.getMillis());
             Predicate<Envelope> signatureCheck = _ -> {
                 addClientWork(connection.continuesRequest() ? 0 : SIGNATURE_COST);
                 return true;

@@ -13,9 +13,24 @@ record ModelVariation(
         double processorSlowdown,
         LiarCredit liarCredit,
         CreditUse creditUse,
-        boolean submitsSynchronously) {
+        boolean submitsSynchronously,
+        Rounds rounds) {
     static final ModelVariation NONE =
-            new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false);
+            new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false, Rounds.UNSTAGED);
+
+    /**
+     * @param stagingCount the rounds between taking an envelope from the queue and the unit that holds it
+     * @param incidentMillis the duration of a round from the onset, or 0 for that of the incident
+     * @param stallMillis added to the first round after the onset
+     */
+    record Rounds(int stagingCount, int incidentMillis, int stallMillis) {
+        static final Rounds UNSTAGED = new Rounds(0, 0, 0);
+
+        /** As in protocol version 5. */
+        static Rounds createStaged(int incidentMillis, int stallMillis) {
+            return new Rounds(3, incidentMillis, stallMillis);
+        }
+    }
 
     /** How a lying validator answers a request for credit. */
     enum LiarCredit {
@@ -37,22 +52,27 @@ record ModelVariation(
     }
 
     ModelVariation withSecondIncident(Incident incident) {
-        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse, submitsSynchronously);
+        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse, submitsSynchronously, rounds);
     }
 
     ModelVariation withProcessorSlowdown(double slowdown) {
-        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse, submitsSynchronously);
+        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse, submitsSynchronously, rounds);
     }
 
     ModelVariation withLiarCredit(LiarCredit credit) {
-        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse, submitsSynchronously);
+        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse, submitsSynchronously, rounds);
     }
 
     ModelVariation withCreditUse(CreditUse use) {
-        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use, submitsSynchronously);
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use, submitsSynchronously, rounds);
     }
 
     ModelVariation withSynchronousSubmit() {
-        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, true);
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, true, rounds);
+    }
+
+    ModelVariation withRounds(Rounds newRounds) {
+        return new ModelVariation(
+                secondIncident, processorSlowdown, liarCredit, creditUse, submitsSynchronously, newRounds);
     }
 }

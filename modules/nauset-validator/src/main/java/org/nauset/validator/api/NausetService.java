@@ -137,6 +137,8 @@ final class NausetService extends NausetGrpc.NausetImplBase {
                                 .getCredit()
                                 .getInitialLimit(session.caller().memberIndex()));
                         session.connection().recordPromisedCredit(status.getInitialCredit());
+                        status.setActiveValidators(ByteString.copyFrom(
+                                context.getStatus().findActiveMembers().toByteArray()));
                     }
                     if (request.getListFinalSequences()) {
                         status.setFinalSequences(ByteString.copyFrom(context.clients()

@@ -1,5 +1,6 @@
 package org.nauset.validator.api;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,14 @@ public record ServiceStatus(
         return core.mutedValidators().stream()
                 .map(index -> getCommittee().members().get(index).memberIndex())
                 .toList();
+    }
+
+    /** The other members that create units. A lost connection shows a crash sooner than the rounds do. */
+    BitSet findActiveMembers() {
+        BitSet members = new BitSet();
+        connectedPeers.forEach(members::set);
+        members.and(core.findActiveMembers(getCommittee()));
+        return members;
     }
 
     /** Returns why the validator's role keeps it from ordering submissions, or null. */

@@ -18,14 +18,14 @@ final class ClusterTiming {
     /** Validators that have just started, or are overloaded, need this long, and a failover would cost them further handshakes. */
     private static final double OUTAGE_TIMEOUT_MILLIS = 2000;
 
-    /** An honest validator needs 6 to 9 blocks. A liar can raise a gateway's latency, but not the block interval. */
-    private static final int MAX_TIMEOUT_BLOCKS = 12;
+    /** An honest validator needs 9 to 12 blocks, and up to 18 while checkpoints lag. A liar can raise a gateway's latency, but not the block interval. */
+    private static final int MAX_TIMEOUT_BLOCKS = 20;
     /** The range of that bound. Fast blocks do not shorten the network path, and an idle cluster makes few blocks. */
-    private static final long MIN_BOUND_MILLIS = 1000;
+    private static final long MIN_BOUND_MILLIS = 1400;
 
     private static final long MAX_BOUND_MILLIS = 5000;
     /** The units of two honest validators reach blocks in an order that differs by up to this many. */
-    private static final int REORDERING_BLOCKS = 3;
+    private static final int REORDERING_BLOCKS = 4;
     /** A first receipt within this time shows no stall. */
     private static final long MAX_FIRST_LATENCY_MILLIS = 2500;
     /** The gateway's own delays extend the timeout by at most this. */
@@ -64,9 +64,6 @@ final class ClusterTiming {
     private long statedBatchMillis;
 
     private boolean isOverloaded;
-    /** True if most of the links state a shortage. */
-    private boolean lacksCredit;
-
     private double maxBlockBytes;
     private double maxBlockEntries;
     /** The moving average of the part of a block's capacity that is used. */
@@ -107,9 +104,7 @@ final class ClusterTiming {
         // Around saturation, honest validators begin to queue.
         double load = Math.max(0, Math.min(1, 0.5 + 5 * (fullness - SATURATED_FULLNESS)));
         double factor = 1.2 + load * 0.3;
-        double minMillis = isOverloaded || lacksCredit || isAfterOutage(receiptMillis)
-                ? OUTAGE_TIMEOUT_MILLIS
-                : MIN_TIMEOUT_MILLIS;
+        double minMillis = isOverloaded || isAfterOutage(receiptMillis) ? OUTAGE_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
         // The backlog of a disruption fills blocks only briefly.
         double maxMillis = isRecovering(receiptMillis) ? boundMillis : boundMillis * (1 + load);
         // A request and its receipt each wait for a late event loop.
@@ -138,8 +133,7 @@ final class ClusterTiming {
         return Math.max(statedBatchMillis, ownInterval.getMillis());
     }
 
-    void setCreditState(boolean isOverloaded, boolean lacksCredit) {
-        this.lacksCredit = lacksCredit;
+    void setOverloaded(boolean isOverloaded) {
         this.isOverloaded = isOverloaded;
     }
 
@@ -232,19 +226,26 @@ final class ClusterTiming {
                 || (factor > 2.2 && fullness < 1.5 * factor * usualFullness && fullness < SATURATED_FULLNESS);
     }
 
-    /** @param isOnlyCopy false if the envelope was resent, so that sentMillis is itself an estimate */
-    void recordLatency(long sentMillis, boolean isOnlyCopy, BlockHeader header, long nowMillis) {
+    /**
+     * @param isCertain false if the block may have included another copy
+     * @param isTypical false for an overflow link, which may be slower than the primary
+     */
+    void recordLatency(long sentMillis, boolean isCertain, boolean isTypical, BlockHeader header, long nowMillis) {
         long sampleMillis = nowMillis - sentMillis;
         if (nowMillis == latencySampleMillis || sentMillis < stallEndMillis) {
             return;
         }
         double weight = Math.min(0.25, (nowMillis - latencySampleMillis) / SMOOTHING_MILLIS);
         latencySampleMillis = nowMillis;
-        if (isOnlyCopy) {
+        if (isCertain) {
             double offsetMillis = (double) (header.timestampMillis() - sentMillis);
             clockOffsetMillis = Double.isNaN(clockOffsetMillis)
                     ? offsetMillis
                     : clockOffsetMillis + weight * (offsetMillis - clockOffsetMillis);
+        }
+        // A spurious timeout shows that the average is outdated.
+        if (isCertain && isTypical && sampleMillis > getTimeoutMillis()) {
+            weight = 1;
         }
         latencyMillis += weight * (Math.min(sampleMillis, 2 * getTimeoutMillis()) - latencyMillis);
     }

@@ -17,6 +17,9 @@ final class EnvelopeCopy {
     /** False while its request waits for signatures, which is no delay of the validator. */
     boolean isTransmitted;
 
+    /** True for a copy that was sent beside the regular one. Whatever becomes of it, that one is resent as if there were no other. */
+    boolean isHedge;
+
     State state = State.IN_FLIGHT;
 
     EnvelopeCopy(RoutedEnvelope envelope, Link link, long sentMillis) {

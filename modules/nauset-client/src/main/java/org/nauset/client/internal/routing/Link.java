@@ -58,6 +58,18 @@ final class Link {
     int delayCount;
     /** When a Submit response or a receipt last showed that the connection works. */
     long inputMillis = ClusterTiming.DISTANT_PAST;
+    /** See {@link ActivityReports}. */
+    boolean reportsActivity;
+
+    /** True from reports that all lack this validator until one lists it. */
+    boolean wasInactive;
+
+    /** The last poll that this link has answered with a report. */
+    long reportedPollMillis = ClusterTiming.DISTANT_PAST;
+
+    /** When a copy last became late. */
+    long lateMillis = ClusterTiming.DISTANT_PAST;
+
     /** True from sending a trial envelope until the link holds no copy. */
     boolean isOnTrial;
 
@@ -78,6 +90,7 @@ final class Link {
     private long statusRequestMillis;
     private boolean isAwaitingStatus;
     private int replacedCount;
+    private long minProofSentMillis = ClusterTiming.DISTANT_PAST;
     private final List<Request> fullRequests = new ArrayList<>(0);
     private List<EnvelopeCopy> request = new ArrayList<>();
     private int requestBytes;
@@ -150,6 +163,15 @@ final class Link {
     /** False if the validator has passed over a copy that is still in flight. */
     boolean includesInOrder() {
         return copies.isEmpty() || copies.element().sentMillis >= includedSentMillis;
+    }
+
+    /** From now on, only the inclusion of a copy that was sent at sentMillis or later proves the link. */
+    void requireProofFrom(long sentMillis) {
+        minProofSentMillis = Math.max(minProofSentMillis, sentMillis);
+    }
+
+    boolean hasValidProof() {
+        return includedSentMillis >= minProofSentMillis;
     }
 
     void requestStatus(long nowMillis) {

@@ -71,7 +71,6 @@ final class LinkPool {
 
     private static final long MIN_PENALTY_MILLIS = 12_000;
     private static final long MAX_PENALTY_MILLIS = 300_000;
-    private static final long MIN_POLL_INTERVAL_MILLIS = 5000;
     private static final long SURPLUS_IDLE_MILLIS = 30_000;
 
     /** How urgently the gateway needs another link. */
@@ -127,7 +126,6 @@ final class LinkPool {
     private boolean wasHandshakeFast;
 
     private int measurementIndex;
-    private long nextPollMillis = ClusterTiming.DISTANT_PAST;
     private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
     private long nextReplacementMillis = ClusterTiming.DISTANT_PAST;
     /** Long.MAX_VALUE while there is a link to home, or no home. */
@@ -213,8 +211,8 @@ final class LinkPool {
     }
 
     /** Whether a link that is not suspect may soon answer its status call. */
-    boolean expectsAnswer(long timeoutMillis, long nowMillis) {
-        boolean isPolling = nowMillis - (nextPollMillis - MIN_POLL_INTERVAL_MILLIS) < timeoutMillis / 2;
+    boolean expectsAnswer(long pollMillis, long timeoutMillis, long nowMillis) {
+        boolean isPolling = nowMillis - pollMillis < timeoutMillis / 2;
         return countConnecting(timeoutMillis, nowMillis) > 0
                 || (isPolling && findNearest(link -> link.isReady() && link.isAwaitingStatus()) != null);
     }
@@ -223,14 +221,6 @@ final class LinkPool {
     private int countConnecting(long timeoutMillis, long nowMillis) {
         return countLinks(
                 link -> link.getState() == Link.State.CONNECTING && nowMillis - link.getStateMillis() < timeoutMillis);
-    }
-
-    /** Validators often fail together. Asking all of them at once saves finding that out by one timeout each. */
-    void requestStatuses(long nowMillis) {
-        if (nowMillis >= nextPollMillis) {
-            nextPollMillis = nowMillis + MIN_POLL_INTERVAL_MILLIS;
-            links.forEach(link -> link.requestStatus(nowMillis));
-        }
     }
 
     void recordStatus(Link link, long nowMillis) {

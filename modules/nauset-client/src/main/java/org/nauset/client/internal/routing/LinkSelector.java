@@ -21,10 +21,17 @@ final class LinkSelector {
 
     private static final int CANDIDATE_COUNT = 3;
     private static final long TRIAL_INTERVAL_MILLIS = 4000;
+    /** An ordered gateway's trial delays an envelope by two latencies and the first hedge, which must fit into the promised latency. */
+    private static final long MAX_DRAIN_LATENCY_MILLIS = 900;
+
+    /** A late link after this long without any may be the onset of a fault. */
+    private static final long ONSET_GAP_MILLIS = 10_000;
+
     /** A smaller gain in round trip does not justify a change of the primary. */
     private static final long MIN_GAIN_MILLIS = 10;
 
     private final LinkPool pool;
+    private final ActivityReports reports;
     private final ClusterTiming timing;
     private final OpenEnvelopes envelopes;
     private final CreditRequester requester;
@@ -35,7 +42,6 @@ final class LinkSelector {
 
     private @Nullable Link primary;
     private @Nullable Link runLink;
-    private @Nullable Link secondLink;
     private Link.State runLinkState = Link.State.READY;
     private long runEndMillis;
     private int runLength;
@@ -43,16 +49,22 @@ final class LinkSelector {
     /** A link nearer than the primary whose status has been requested. */
     private @Nullable Link trialLink;
 
+    private boolean hasTrialStatus;
     private boolean isTrialReady;
     private long nextTrialMillis = ClusterTiming.DISTANT_PAST;
     /** After a rejection an ordered gateway waits for the results of all its copies, since later ones get skipped. */
     private boolean isDraining;
 
-    private long searchEndMillis = ClusterTiming.DISTANT_PAST;
+    private long runStartMillis;
+
+    /** When a link last became late. */
+    private long lateMillis = ClusterTiming.DISTANT_PAST;
+
     private long failoverCount;
 
     LinkSelector(
             LinkPool pool,
+            ActivityReports reports,
             ClusterTiming timing,
             OpenEnvelopes envelopes,
             CreditRequester requester,
@@ -61,6 +73,7 @@ final class LinkSelector {
         this.envelopes = envelopes;
         this.requester = requester;
         this.pool = pool;
+        this.reports = reports;
         this.timing = timing;
         this.random = random;
         this.isOrdered = isOrdered;
@@ -72,14 +85,45 @@ final class LinkSelector {
         return primary;
     }
 
-    /** True if a search has ended since the copy was sent, and its link has included nothing since, without a stall or full blocks to explain that. */
-    boolean hasLostSearch(EnvelopeCopy copy) {
-        return primary != null
-                && !timing.isOverloaded()
-                && copy.sentMillis > timing.getStallEndMillis()
-                && !copy.link.equals(primary)
-                && copy.sentMillis < searchEndMillis
-                && copy.link.progressMillis < copy.sentMillis;
+    /** True for the primary and for a link that has included a copy, unless a timeout has invalidated that. */
+    boolean hasProof(Link link, long nowMillis) {
+        return link.hasValidProof()
+                && link.getState() != Link.State.FAULTY
+                && link.getState() != Link.State.CLOSED
+                && !reports.isInactive(link, nowMillis)
+                && (link.equals(primary)
+                        || (link.progressMillis != ClusterTiming.DISTANT_PAST && link.includesInOrder()));
+    }
+
+    /** The same if the proof is recent. */
+    boolean isProven(Link link, long nowMillis) {
+        return hasProof(link, nowMillis)
+                && (link.equals(primary) || nowMillis - link.progressMillis < 2 * timing.getTimeoutMillis());
+    }
+
+    /** Validators often begin to lie together, so the first late copy, or one on the primary, invalidates the other links' proofs too. */
+    void recordLateCopy(EnvelopeCopy copy, long nowMillis) {
+        boolean isOnset = nowMillis - lateMillis > ONSET_GAP_MILLIS;
+        lateMillis = nowMillis;
+        if ((isOnset || copy.link.equals(primary)) && hasProof(copy.link, nowMillis)) {
+            // A liar may have withheld the receipt of a copy that it had included before the onset.
+            long minSentMillis = Math.min(nowMillis, copy.sentMillis + ClusterTiming.MIN_TIMEOUT_MILLIS);
+            pool.getLinks().stream()
+                    .filter(link -> !link.equals(copy.link))
+                    .forEach(link -> link.requireProofFrom(minSentMillis));
+        }
+        copy.link.requireProofFrom(copy.sentMillis);
+    }
+
+    /** Whether link can take envelope now. If it lacks only credit, this step may ask it for some. */
+    boolean isEligible(Link link, SendHistory envelope, long nowMillis) {
+        return link.isReady()
+                && !link.isOnTrial
+                && (link.equals(primary) || !link.isAwaitingStatus())
+                && isWithinRiskLimit(link, nowMillis)
+                && link.window.hasRoomForRun(nowMillis)
+                && reports.checkActivity(link, nowMillis)
+                && requester.checkCredit(link, envelope, nowMillis);
     }
 
     long getFailoverCount() {
@@ -88,11 +132,8 @@ final class LinkSelector {
 
     /** Makes link the primary unless the present one is at least as near. */
     void offerPrimary(Link link, long nowMillis) {
-        if (link.credit.isLagging(nowMillis)) {
+        if (link.credit.isLagging(nowMillis) || reports.isInactive(link, nowMillis)) {
             return;
-        }
-        if (primary == null) {
-            searchEndMillis = nowMillis;
         }
         if (primary == null || isNearer(link, primary)) {
             primary = link;
@@ -119,10 +160,11 @@ final class LinkSelector {
 
     void recordStatus(Link link, boolean isCurrent, long nowMillis) {
         if (link.equals(trialLink)) {
-            isTrialReady = isCurrent;
+            hasTrialStatus = isCurrent;
             // Whatever keeps this trial from succeeding, the next one is for another link.
             pool.addPenalty(link, nowMillis);
         }
+        isTrialReady = trialLink != null && hasTrialStatus && !trialLink.wasInactive;
     }
 
     /**
@@ -133,7 +175,9 @@ final class LinkSelector {
     @Nullable
     Link selectLink(SendHistory envelope, boolean usesSuspects, long nowMillis) {
         if (runLink != null && isOrdered && runLink.findOldestCopy() != null) {
-            prepareTrial(nowMillis);
+            if (timing.getLatencyMillis() < MAX_DRAIN_LATENCY_MILLIS) {
+                prepareTrial(nowMillis);
+            }
             if (isDraining
                     || (isTrialReady && trialLink != null && requester.checkCredit(trialLink, envelope, nowMillis))
                     || !runLink.window.hasRoom(nowMillis)) {
@@ -156,7 +200,7 @@ final class LinkSelector {
             return runLink;
         }
         runLength = 0;
-        secondLink = null;
+        runStartMillis = nowMillis;
         if (trialLink != null
                 && isTrialReady
                 && (isOrdered || envelope.copies.isEmpty())
@@ -172,7 +216,7 @@ final class LinkSelector {
         }
         prepareTrial(nowMillis);
         runEndMillis = nowMillis + (timing.isHighLoad(nowMillis) ? HIGH_LOAD_RUN_MILLIS : RUN_MILLIS);
-        runLink = selectReadyLink(envelope, null, nowMillis);
+        runLink = selectReadyLink(envelope, nowMillis);
         if (runLink == null && !isOrdered && timing.isRecovering(nowMillis) && !timing.isOverloaded()) {
             // Slow blocks make honest links late, and a busy gateway needs their capacity.
             runLink = pool.findNearest(link -> link.isSuspect()
@@ -203,15 +247,6 @@ final class LinkSelector {
         return runLink;
     }
 
-    /** While searching, a link besides the one just selected, for the second copy of a probe. */
-    @Nullable
-    Link selectSecondLink(SendHistory envelope, long nowMillis) {
-        if (secondLink == null || !secondLink.isReady() || !secondLink.window.hasRoom(nowMillis)) {
-            secondLink = primary == null ? selectReadyLink(envelope, runLink, nowMillis) : null;
-        }
-        return secondLink;
-    }
-
     /** True if a link that is not suspect lacks only credit, and has not had a timeout to grant it; under overload, four. */
     private boolean expectsGrant(SendHistory envelope, long nowMillis) {
         long timeoutMillis = timing.getTimeoutMillis();
@@ -222,9 +257,12 @@ final class LinkSelector {
                 != null;
     }
 
-    /** An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. */
+    /**
+     * An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. Leaving costs a latency, whose
+     * backlog exhausts the next link's credit for a while, so each link first gets a timeout.
+     */
     private void leaveIfOthersHaveCredit(Link link, SendHistory envelope, long nowMillis) {
-        if (nowMillis - envelope.startMillis >= FlowParameters.HEDGE_MILLIS
+        if (nowMillis - Math.max(envelope.startMillis, runStartMillis) >= timing.getTimeoutMillis()
                 && pool.findNearest(other -> other.isReady()
                                 && requester.checkCredit(other, envelope, nowMillis)
                                 && other.credit.isStanding())
@@ -237,14 +275,8 @@ final class LinkSelector {
     }
 
     /** The primary or the next candidate, or else the nearest link with room. */
-    private @Nullable Link selectReadyLink(SendHistory envelope, @Nullable Link excluded, long nowMillis) {
-        Predicate<Link> isEligible = link -> link.isReady()
-                && !link.isOnTrial
-                && !link.equals(excluded)
-                && (link.equals(primary) || !link.isAwaitingStatus())
-                && isWithinRiskLimit(link, nowMillis)
-                && link.window.hasRoomForRun(nowMillis)
-                && requester.checkCredit(link, envelope, nowMillis);
+    private @Nullable Link selectReadyLink(SendHistory envelope, long nowMillis) {
+        Predicate<Link> isEligible = link -> isEligible(link, envelope, nowMillis);
         if (primary != null) {
             Link lightlyLoaded =
                     envelope.copies.isEmpty() ? findLightlyLoadedLink(primary, isEligible, nowMillis) : null;
@@ -254,10 +286,7 @@ final class LinkSelector {
             if (isEligible.test(primary)) {
                 return primary;
             }
-            // An envelope that was lost once should not take another risk.
-            Link proven = envelope.copies.isEmpty()
-                    ? null
-                    : pool.findNearest(isEligible.and(link -> isProven(link, nowMillis)));
+            Link proven = pool.findNearest(isEligible.and(link -> isProven(link, nowMillis)));
             return proven != null ? proven : pool.findNearest(isEligible);
         }
         candidates.removeIf(link -> !link.isReady() || link.window.isRefusing());
@@ -286,8 +315,10 @@ final class LinkSelector {
             return null;
         }
         long maxRoundTripMillis = primaryLink.getRoundTripMillis() + timing.getLatencyMillis() / 8;
-        return pool.findNearest(isEligible.and(
-                link -> link.window.isLightlyLoaded() && link.getRoundTripMillis() <= maxRoundTripMillis));
+        Predicate<Link> isSuitable = isEligible.and(
+                link -> link.window.isLightlyLoaded() && link.getRoundTripMillis() <= maxRoundTripMillis);
+        Link proven = pool.findNearest(isSuitable.and(link -> isProven(link, nowMillis)));
+        return proven != null ? proven : pool.findNearest(isSuitable);
     }
 
     /** Validators near each other tend to fail together, so every second candidate is from the more distant half. */
@@ -337,19 +368,18 @@ final class LinkSelector {
             return;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
+        hasTrialStatus = false;
         Link present = primary;
         trialLink = pool.findNearest(link -> isNearer(link, present)
                 && !link.isAwaitingStatus()
                 && link.isIdle()
                 && !pool.hasPenalty(link, nowMillis));
         if (trialLink != null) {
+            if (trialLink.wasInactive) {
+                reports.pollLinks(nowMillis);
+            }
             trialLink.requestStatus(nowMillis);
         }
-    }
-
-    private boolean isProven(Link link, long nowMillis) {
-        return link.equals(primary)
-                || (nowMillis - link.progressMillis < 2 * timing.getTimeoutMillis() && link.includesInOrder());
     }
 
     /** A link that has not recently included an envelope gets only a few, so a busy gateway tries many links at once. */
@@ -361,6 +391,8 @@ final class LinkSelector {
             return link.window.getInFlightBytes() < FlowParameters.MIN_REQUEST_COST || isProven(link, nowMillis);
         }
         return isOrdered
+                || link.equals(primary)
+                || reports.isHonest(link, nowMillis)
                 || link.window.isNearlyEmpty()
                 || isProven(link, nowMillis)
                 || isWithinBacklogShare(link, nowMillis);
@@ -380,6 +412,7 @@ final class LinkSelector {
 
     private void cancelTrial() {
         trialLink = null;
+        hasTrialStatus = false;
         isTrialReady = false;
     }
 }

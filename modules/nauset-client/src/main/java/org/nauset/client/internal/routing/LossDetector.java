@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import com.google.common.collect.Iterables;
 import java.util.Objects;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Receipt;
@@ -17,10 +18,14 @@ final class LossDetector {
 
     private static final int MAX_DELAY_COUNT = 3;
 
+    /** This many moves of an ordered gateway in a row are more probably caused by censors than by its own uplink. */
+    private static final int FULL_WINDOW_MOVE_COUNT = 2;
+
     /** An honest validator refuses an envelope within this time. */
     private static final long REFUSAL_DELAY_MILLIS = 100;
 
     private final LinkPool pool;
+    private final ActivityReports reports;
     private final LinkSelector selector;
     private final OpenEnvelopes envelopes;
     private final ReceiptSources sources;
@@ -37,12 +42,14 @@ final class LossDetector {
 
     LossDetector(
             LinkPool pool,
+            ActivityReports reports,
             LinkSelector selector,
             OpenEnvelopes envelopes,
             ReceiptSources sources,
             ClusterTiming timing,
             boolean isOrdered) {
         this.pool = pool;
+        this.reports = reports;
         this.selector = selector;
         this.envelopes = envelopes;
         this.sources = sources;
@@ -52,24 +59,33 @@ final class LossDetector {
 
     /** When {@link #checkLink} may have work to do without a further input. */
     long computeNextCheckMillis(Link link, long nowMillis) {
-        long deadlineMillis = computeDeadlineMillis(link);
+        long deadlineMillis = computeDeadlineMillis(link, nowMillis);
         if (deadlineMillis > nowMillis) {
             return deadlineMillis;
+        }
+        if (reports.getWaitEndMillis() > nowMillis) {
+            return reports.getWaitEndMillis();
         }
         long progressEndMillis = link.progressMillis + timing.getTimeoutMillis() / 3;
         return progressEndMillis > nowMillis ? progressEndMillis : nextProbeMillis;
     }
 
     /** When the link's oldest copy becomes late, or Long.MAX_VALUE if it has none in flight. */
-    private long computeDeadlineMillis(Link link) {
+    private long computeDeadlineMillis(Link link, long nowMillis) {
         EnvelopeCopy oldest = link.findOldestCopy();
         if (oldest == null || !oldest.isTransmitted) {
             return Long.MAX_VALUE;
         }
         // A trial envelope follows on the primary early, and its block's timestamp shows which copy was included.
         long timeoutMillis = timing.getTimeoutMillis() / (link.isOnTrial && !isOrdered ? 2 : 1);
-        if (!isOrdered && isProbablyLost(oldest)) {
+        if (isOrdered
+                ? link.getState() == Link.State.FAULTY && oldest.sentMillis < link.getStateMillis()
+                : isProbablyLost(oldest)) {
             timeoutMillis = Math.min(timeoutMillis, timing.getReorderingMillis());
+        }
+        if (!link.isOnTrial && reports.isHonest(link, nowMillis)) {
+            // The reports may be wrong, so the timeout only grows.
+            timeoutMillis = Math.max(2 * timing.getTimeoutMillis(), FlowParameters.PROMISED_LATENCY_MILLIS);
         }
         return Math.min(
                 computeStreamDeadlineMillis(link),
@@ -95,23 +111,31 @@ final class LossDetector {
         if (nowMillis >= computeStreamDeadlineMillis(link)) {
             markFaulty(link, nowMillis);
         }
-        if (nowMillis < computeDeadlineMillis(link)) {
+        if (nowMillis < computeDeadlineMillis(link, nowMillis)) {
             if (link.isSuspect() && !link.hasReplacedCopies()) {
                 reviewSuspect(link, nowMillis);
             }
             return;
         }
+        if (link.isReady() && !link.isOnTrial) {
+            if (link.reportsActivity || nowMillis - link.progressMillis >= timing.getTimeoutMillis() / 4) {
+                reports.pollLinks(nowMillis);
+            }
+            if (nowMillis < reports.getWaitEndMillis()) {
+                return;
+            }
+        }
         markLate(link, nowMillis);
-        while (nowMillis >= computeDeadlineMillis(link)) {
+        while (nowMillis >= computeDeadlineMillis(link, nowMillis)) {
             EnvelopeCopy copy = Objects.requireNonNull(link.findOldestCopy());
             if (isQueuedAtValidator(copy, nowMillis)) {
                 return;
             }
-            if (isOrdered || !(hasEvidenceOfLoss(copy) || trySpendBudget())) {
+            if (!copy.isHedge && (isOrdered || !(hasEvidenceOfLoss(copy) || trySpendBudget()))) {
                 sendProbeIfDue(link, nowMillis);
                 return;
             }
-            replaceCopy(copy, nowMillis);
+            envelopes.replaceCopy(copy);
         }
     }
 
@@ -127,12 +151,12 @@ final class LossDetector {
     void judgeCopies(RoutedEnvelope envelope, Receipt receipt, long envelopesPerSecond, long nowMillis) {
         BlockHeader header = receipt.checkpoint().header();
         long blockMillis = timing.estimateSendMillis(header, nowMillis);
-        long sentMillis = findIncludedSentMillis(envelope, blockMillis);
-        // Irregular blocks do not show which copy they include, and a wrong guess would make a censor the primary.
-        boolean isAmbiguous = !isOrdered && envelope.copies.size() > 1 && timing.isRecovering(nowMillis);
+        EnvelopeCopy included = findIncludedCopy(envelope, blockMillis);
+        long sentMillis = included.sentMillis;
+        boolean isCertain = isCertain(envelope, included, blockMillis);
         for (EnvelopeCopy copy : envelope.copies) {
             Link link = copy.link;
-            if (copy.sentMillis == sentMillis && (!isAmbiguous || link.isOnTrial)) {
+            if (copy.equals(included) && (isCertain || link.isOnTrial)) {
                 link.includedSentMillis = Math.max(link.includedSentMillis, sentMillis);
                 link.progressMillis = Math.min(nowMillis, blockMillis + timing.getLatencyMillis());
                 if (link.proofOrdinal < 0) {
@@ -143,7 +167,7 @@ final class LossDetector {
                 }
                 link.window.recordInclusion(envelope.getSizeBytes());
                 pool.recordInclusion(link);
-            } else if (copy.sentMillis < sentMillis) {
+            } else if (copy.sentMillis < sentMillis && isTooOld(copy, blockMillis)) {
                 markFaulty(link, nowMillis);
             }
             if (copy.state == EnvelopeCopy.State.REPLACED) {
@@ -153,23 +177,46 @@ final class LossDetector {
         }
         includedSentMillis = Math.max(includedSentMillis, sentMillis);
         if (!envelope.isResumed) {
-            timing.recordLatency(sentMillis, envelope.copies.size() == 1, header, nowMillis);
+            Link primary = selector.findPrimary();
+            timing.recordLatency(
+                    sentMillis, isCertain, primary == null || primary.equals(included.link), header, nowMillis);
         }
         // Enough to move one timeout of envelopes.
         double maxBudget = PROBE_ENVELOPE_COUNT + envelopesPerSecond * timing.getTimeoutMillis() / 1000.0;
         resendBudget = Math.min(maxBudget, resendBudget + BUDGET_PER_ENVELOPE);
     }
 
-    /** The last copy that was sent in time for the block. After a stall that says nothing, and the first one counts. */
-    private long findIncludedSentMillis(RoutedEnvelope envelope, long blockMillis) {
-        long sentMillis = envelope.copies.get(0).sentMillis;
+    /** The copy whose send time fits the block best. After a stall that says nothing, and the first one counts. */
+    private EnvelopeCopy findIncludedCopy(RoutedEnvelope envelope, long blockMillis) {
+        EnvelopeCopy included = envelope.copies.get(0);
         for (EnvelopeCopy copy : envelope.copies) {
+            long excessMillis = copy.sentMillis - blockMillis;
             if (copy.sentMillis > timing.getStallEndMillis()
-                    && copy.sentMillis <= blockMillis + timing.getTimeoutMillis() / 4) {
-                sentMillis = copy.sentMillis;
+                    && excessMillis
+                            <= Math.max(timing.getTimeoutMillis() / 8, (blockMillis - included.sentMillis) / 2)) {
+                included = copy;
             }
         }
-        return sentMillis;
+        return included;
+    }
+
+    /** Whether the block cannot have included another copy. A wrong guess would make a censor the primary. */
+    private boolean isCertain(RoutedEnvelope envelope, EnvelopeCopy included, long blockMillis) {
+        for (EnvelopeCopy copy : envelope.copies) {
+            if (!copy.equals(included) && copy.sentMillis <= included.sentMillis && !isTooOld(copy, blockMillis)) {
+                return false;
+            }
+        }
+        return !isTooOld(included, blockMillis)
+                || included.sentMillis < timing.getStallEndMillis()
+                || included.equals(Iterables.getLast(envelope.copies));
+    }
+
+    /** Whether an honest validator would have put the copy into an earlier block. */
+    private boolean isTooOld(EnvelopeCopy copy, long blockMillis) {
+        // What has slowed the block's certification has probably delayed its timestamp too.
+        long slowdownMillis = Math.max(0, timing.getReceiptMillis() - blockMillis - timing.getLatencyMillis());
+        return copy.sentMillis < blockMillis - timing.getReorderingMillis() - slowdownMillis;
     }
 
     private void reviewSuspect(Link link, long nowMillis) {
@@ -182,10 +229,11 @@ final class LossDetector {
 
     private void markLate(Link link, long nowMillis) {
         if (link.isReady()) {
-            link.transitionTo(Link.State.LATE, nowMillis);
-            if (!link.isOnTrial && nowMillis - link.progressMillis >= timing.getTimeoutMillis() / 4) {
-                pool.requestStatuses(nowMillis);
+            if (!link.isOnTrial) {
+                selector.recordLateCopy(Objects.requireNonNull(link.findOldestCopy()), nowMillis);
             }
+            link.lateMillis = nowMillis;
+            link.transitionTo(Link.State.LATE, nowMillis);
             selector.leaveLink(link);
             Link primary = selector.findPrimary();
             if (primary != null && !link.isOnTrial && !timing.hasRecentBlock(nowMillis)) {
@@ -219,10 +267,9 @@ final class LossDetector {
         boolean isOvertaken = includedSentMillis - copy.sentMillis
                 >= timing.getReorderingMillis() + copy.link.getRoundTripMillis() / 2;
         boolean isLinkSilent = timing.getReceiptMillis() - copy.link.progressMillis > timing.getReorderingMillis();
-        return selector.hasLostSearch(copy)
-                || (isOvertaken
-                        && isLinkSilent
-                        && (!timing.isOverloaded() || timing.isRecovering(timing.getReceiptMillis())));
+        return isOvertaken
+                && isLinkSilent
+                && (!timing.isOverloaded() || timing.isRecovering(timing.getReceiptMillis()));
     }
 
     private boolean hasEvidenceOfLoss(EnvelopeCopy copy) {
@@ -246,7 +293,7 @@ final class LossDetector {
         }
         // The intervals are one timeout for three probes, and then two.
         nextProbeMillis = nowMillis + (timing.getTimeoutMillis() * (probeCount++ < 3 ? 1 : 2));
-        if (isOrdered) {
+        if (isOrdered && (probeCount > FULL_WINDOW_MOVE_COUNT || reports.isUplinkSuspect(lateLink, nowMillis))) {
             // The gateway's own uplink may be the cause, and still holds these copies, so each move resends half as
             // much.
             long capBytes = lateLink.window.getInFlightBytes() / 2;
@@ -257,21 +304,7 @@ final class LossDetector {
             if (copy == null) {
                 return;
             }
-            replaceCopy(copy, nowMillis);
+            envelopes.replaceCopy(copy);
         }
-    }
-
-    /** The two copies of a probe were sent together, and are replaced together. */
-    private void replaceCopy(EnvelopeCopy lateCopy, long nowMillis) {
-        RoutedEnvelope envelope = lateCopy.envelope;
-        for (EnvelopeCopy copy : envelope.copies) {
-            if (copy.state == EnvelopeCopy.State.IN_FLIGHT) {
-                markLate(copy.link, nowMillis);
-                envelopes.replaceCopy(copy);
-            }
-        }
-        // A gateway with few envelopes cannot try several links with different ones.
-        envelope.needsTwoCopies =
-                envelope.copies.size() > 1 || (!isOrdered && envelopes.getCount() <= PROBE_ENVELOPE_COUNT);
     }
 }

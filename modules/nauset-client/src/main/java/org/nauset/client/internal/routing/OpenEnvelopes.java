@@ -1,5 +1,6 @@
 package org.nauset.client.internal.routing;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +105,11 @@ final class OpenEnvelopes {
         return envelopes.isEmpty() ? null : envelopes.values().iterator().next();
     }
 
+    /** Oldest first. The caller must not modify the collection. */
+    Collection<RoutedEnvelope> getEnvelopes() {
+        return envelopes.values();
+    }
+
     List<RoutedEnvelope> listOldest(int maxCount) {
         return envelopes.values().stream().limit(maxCount).toList();
     }
@@ -123,16 +129,22 @@ final class OpenEnvelopes {
         setQueued((queue.isEmpty() ? deferredQueue : queue).remove(), false);
     }
 
-    void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
+    void sendCopy(RoutedEnvelope envelope, Link link, boolean isHedge, long nowMillis) {
         EnvelopeCopy previous = envelope.findCopy(link);
+        if (previous != null && previous.isHedge && previous.state == EnvelopeCopy.State.IN_FLIGHT) {
+            previous.isHedge = false;
+            return;
+        }
         if (previous != null) {
             link.advanceCopy(previous, EnvelopeCopy.State.RELEASED);
             envelope.copies.remove(previous);
         }
         if (envelope.copies.size() > MAX_REMEMBERED_COPIES) {
-            envelope.copies.removeIf(copy -> copy.link.getState() == Link.State.CLOSED);
+            envelope.copies.removeIf(old -> old.link.getState() == Link.State.CLOSED);
         }
-        envelope.copies.add(link.addCopy(envelope, nowMillis));
+        EnvelopeCopy copy = link.addCopy(envelope, nowMillis);
+        copy.isHedge = isHedge;
+        envelope.copies.add(copy);
         if (envelope.wasSent) {
             resentCount++;
         } else {
@@ -168,7 +180,7 @@ final class OpenEnvelopes {
 
     private void endFlight(EnvelopeCopy copy, EnvelopeCopy.State nextState) {
         copy.link.advanceCopy(copy, nextState);
-        if (!copy.envelope.isInFlight()) {
+        if (!copy.isHedge && !copy.envelope.isInFlight()) {
             queueEnvelope(copy.envelope);
         }
     }

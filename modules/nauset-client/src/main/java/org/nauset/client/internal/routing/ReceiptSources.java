@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * during a trial and while a search has no receipt from a recent block.
  */
 final class ReceiptSources {
-    /** The former primary and three candidates. */
-    private static final int MAX_STREAM_COUNT = 4;
+    /** The former primary and the standbys. Three would all withhold the receipts of one gateway in 27. */
+    private static final int MAX_STREAM_COUNT = 7;
 
     private static final class Source {
         final Link link;

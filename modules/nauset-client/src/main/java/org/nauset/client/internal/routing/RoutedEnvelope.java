@@ -29,9 +29,6 @@ final class RoutedEnvelope extends SendHistory {
     final boolean isResumed;
 
     final long addedMillis;
-    /** If true, the next transmission goes over two links. */
-    boolean needsTwoCopies;
-
     /** True if it has waited through an outage, and yields to envelopes that can still be final in time. */
     boolean isDeferred;
 

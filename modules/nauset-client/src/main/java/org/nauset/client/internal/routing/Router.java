@@ -12,7 +12,6 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.grpc.ApiError;
-import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.EnvelopeResult;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
@@ -71,6 +70,8 @@ public final class Router {
     private final LinkPool pool;
     private final LinkSelector selector;
     private final LossDetector lossDetector;
+    private final Hedger hedger;
+    private final ActivityReports reports;
     private final ReceiptSources sources;
     private final CreditRequester requester;
     private final RequestSender sender;
@@ -103,8 +104,10 @@ public final class Router {
         sender = new RequestSender(ports, listener::handleEvent);
         overload = new OverloadMonitor();
         requester = new CreditRequester(pool, overload, ports.getRandom(), ports.getMillis());
-        selector = new LinkSelector(pool, timing, envelopes, requester, ports.getRandom(), isOrdered);
-        lossDetector = new LossDetector(pool, selector, envelopes, sources, timing, isOrdered);
+        reports = new ActivityReports(pool);
+        selector = new LinkSelector(pool, reports, timing, envelopes, requester, ports.getRandom(), isOrdered);
+        lossDetector = new LossDetector(pool, reports, selector, envelopes, sources, timing, isOrdered);
+        hedger = new Hedger(pool, reports, selector, envelopes, timing, ports.getRandom(), isOrdered);
     }
 
     public void setWaitingInstructions(WaitingInstructions instructions) {
@@ -222,7 +225,8 @@ public final class Router {
                 openUnitCount,
                 timing.getTimeoutMillis(),
                 nowMillis);
-        if ((silenceMillis >= timing.getTimeoutMillis() && !pool.expectsAnswer(timing.getTimeoutMillis(), nowMillis))
+        if ((silenceMillis >= timing.getTimeoutMillis()
+                        && !pool.expectsAnswer(reports.getPollMillis(), timing.getTimeoutMillis(), nowMillis))
                 || pool.findNearest(link ->
                                 link.isReady() && link.computeSilenceMillis(nowMillis) < timing.getTimeoutMillis())
                         == null) {
@@ -231,6 +235,12 @@ public final class Router {
         if (pool.isNewInResponsiveCluster()) {
             hedgeFirstEnvelopes(nowMillis);
         }
+        dueMillis = Math.min(
+                dueMillis,
+                hedger.sendDueCopies(
+                        (envelope, link) -> sendCopy(envelope, link, /* isHedge= */ true, nowMillis),
+                        silenceMillis,
+                        nowMillis));
         sources.updateSources(selector.findPrimary(), nowMillis);
         Link firstSource = sources.isEmpty() ? pool.findNearest(Link::isReady) : null;
         if (firstSource != null) {
@@ -393,7 +403,7 @@ public final class Router {
 
     /** A link that streams receipts proves itself only by also delivering the receipt of what it included. */
     private void checkProof(Link link) {
-        if (link.proofOrdinal < 0 || !link.isReady() || !link.includesInOrder()) {
+        if (link.proofOrdinal < 0 || !link.isReady() || !link.includesInOrder() || !link.hasValidProof()) {
             return;
         }
         boolean isStreaming = sources.isStreaming(link);
@@ -422,12 +432,10 @@ public final class Router {
                 nowMillis - Math.min(oldest == null ? nowMillis : oldest.addedMillis, startMillis),
                 timing.isRecovering(nowMillis) || pool.findNearest(link -> link.credit.awaitsPassingShortage()) != null,
                 nowMillis);
-        timing.setCreditState(
-                overload.isOverloaded(nowMillis),
-                OverloadMonitor.hasMajority(pool, supply -> supply != Credit.Supply.STANDING, nowMillis));
+        timing.setOverloaded(overload.isOverloaded(nowMillis));
         long requestMillis = requester.requestCredit(
-                envelopes.getQueuedCost() + waiting.getCost(),
-                waitedMillis,
+                envelopes.getQueuedCost() + waiting.getCost() + hedger.getDueCost(),
+                Math.max(waitedMillis, hedger.getWaitedMillis(nowMillis)),
                 next != null && next.hasPriority(),
                 selector.findPrimary(),
                 timing.getShortageBatchMillis(),
@@ -457,12 +465,7 @@ public final class Router {
                 }
             }
             envelopes.removeQueued();
-            sendCopy(envelope, link, nowMillis);
-            Link secondLink = envelope.needsTwoCopies ? selector.selectSecondLink(envelope, nowMillis) : null;
-            envelope.needsTwoCopies = false;
-            if (secondLink != null) {
-                sendCopy(envelope, secondLink, nowMillis);
-            }
+            sendCopy(envelope, link, /* isHedge= */ false, nowMillis);
         }
     }
 
@@ -480,14 +483,14 @@ public final class Router {
                         && link.window.hasRoom(nowMillis)
                         && envelope.findCopy(link) == null
                         && link.credit.hasCredit()) {
-                    sendCopy(envelope, link, nowMillis);
+                    sendCopy(envelope, link, /* isHedge= */ true, nowMillis);
                 }
             }
         }
     }
 
-    private void sendCopy(RoutedEnvelope envelope, Link link, long nowMillis) {
-        envelopes.sendCopy(envelope, link, nowMillis);
+    private void sendCopy(RoutedEnvelope envelope, Link link, boolean isHedge, long nowMillis) {
+        envelopes.sendCopy(envelope, link, isHedge, nowMillis);
         requester.recordSend(nowMillis);
 
         if (link.isOnTrial
@@ -531,6 +534,18 @@ public final class Router {
                 envelopes.deferBacklog(
                         nowMillis - PROMISED_LATENCY_MILLIS,
                         directory.getCommittee().parameters().sequenceWindow());
+            }
+        }
+    }
+
+    /** Its receipt stream is probably silent too. */
+    private void leaveInactivePrimary(long nowMillis) {
+        Link primary = selector.findPrimary();
+        if (primary != null && reports.isInactive(primary, nowMillis)) {
+            selector.leaveLink(primary);
+            Link source = pool.findNearest(link -> link.isReady() && !reports.isInactive(link, nowMillis));
+            if (source != null) {
+                sources.addSource(source, nowMillis);
             }
         }
     }
@@ -579,6 +594,8 @@ public final class Router {
                 selector.offerPrimary(link, ports.getMillis());
             }
             hasHadReadyLink = true;
+            reports.recordStatus(link, status, directory, nowMillis);
+            leaveInactivePrimary(nowMillis);
             selector.recordStatus(link, status != null, nowMillis);
             if (status != null
                     && status.getNextOrdinal() > getNextOrdinal()
@@ -611,7 +628,9 @@ public final class Router {
                     continue;
                 }
                 ApiError error = result.getError();
-                selector.recordRejection();
+                if (!copy.isHedge) {
+                    selector.recordRejection();
+                }
                 if (link.window.startPause(error, ports.getRandom(), nowMillis)) {
                     lastRejection = ClientException.createForValidator(link.validatorIndex, error);
                     lossDetector.recordRejection(copy, nowMillis);

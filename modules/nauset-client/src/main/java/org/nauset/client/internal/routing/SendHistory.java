@@ -23,7 +23,7 @@ class SendHistory {
     }
 
     final boolean isInFlight() {
-        return copies.stream().anyMatch(copy -> copy.state == EnvelopeCopy.State.IN_FLIGHT);
+        return copies.stream().anyMatch(copy -> copy.state == EnvelopeCopy.State.IN_FLIGHT && !copy.isHedge);
     }
 
     final @Nullable EnvelopeCopy findCopy(Link link) {

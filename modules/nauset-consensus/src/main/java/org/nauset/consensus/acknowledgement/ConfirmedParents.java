@@ -233,7 +233,7 @@ public final class ConfirmedParents implements ParentPolicy {
             return payloads.createUnitMessage(peer, unit, strongParentDigests);
         }
         if (vote != null) {
-            mode.recordRelayedUnit(unit, ++vote.relayedCount);
+            mode.recordRelayedUnit(peer, unit, ++vote.relayedCount);
         }
         return new UnitMessage(strongParentDigests, graph.loadUnit(unit));
     }

@@ -71,7 +71,9 @@ public final class PayloadPacer {
                 context,
                 PayloadCost::sizeBytes,
                 MIN_WINDOW_BYTES,
-                Math.max(MIN_POOL_BYTES_PER_MILLISECOND, context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD),
+                Math.max(
+                        MIN_POOL_BYTES_PER_MILLISECOND,
+                        context.cluster().getParameters().maxUnitBytes() / POOL_MILLIS_PER_FULL_PAYLOAD),
                 /* limitsExpensiveRate= */ false,
                 (_, completionHandler) -> completionHandler.run(),
                 signatureStage::addPayload);

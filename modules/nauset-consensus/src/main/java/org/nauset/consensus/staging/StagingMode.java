@@ -31,8 +31,16 @@ public final class StagingMode {
     /** Honest bursts cause such a demand too, and a flood that resumes after it passes only one burst of the pacer. */
     private static final int VOLUME_DEMAND_MILLIS = 10_000;
 
-    /** Each resumption of withholding delays a few rounds, so this time doubles with each demand. */
-    private static final int MIN_RELAY_DEMAND_MILLIS = 60_000;
+    /** Slow peers can cause such a demand too. Each resumption of withholding delays a few rounds, so a repeated demand lasts longer. */
+    private static final int MIN_RELAY_DEMAND_MILLIS = 8000;
+
+    private static final int RELAY_DEMAND_FACTOR = 4;
+
+    /** A demand counts as repeated up to this time after the previous one's end. */
+    private static final long REPETITION_MILLIS = 300_000;
+
+    /** A peer whose own units are further behind fetches what is still on its way, which is no evidence of withholding. */
+    private static final int CURRENT_PEER_ROUNDS = 2;
 
     /** This validator may relay a quarter of the cluster's load, which covers slow peers and lost packets. */
     private static final int LOAD_PER_RELAYED_BYTE = 4;
@@ -58,7 +66,8 @@ public final class StagingMode {
     private long sentEndMillis;
     private long firstRound;
     private long relayDebtBytes;
-    private int relayDemandMillis = MIN_RELAY_DEMAND_MILLIS;
+    private int relayDemandMillis;
+    private long repetitionEndMillis = Long.MIN_VALUE;
 
     public StagingMode(CoreContext context, UnitGraph graph) {
         this.context = context;
@@ -117,11 +126,13 @@ public final class StagingMode {
         relayDebtBytes = Math.max(0, relayDebtBytes - unit.getPayloadBytes() / LOAD_PER_RELAYED_BYTE);
     }
 
-    /** This validator sends a peer the payload of unit, which it has linked without a confirmation, for the copyCount-th time. */
-    public void recordRelayedUnit(AdmittedUnit unit, int copyCount) {
+    /** This validator sends peer the payload of unit, which it has linked without a confirmation, for the copyCount-th time. */
+    public void recordRelayedUnit(int peer, AdmittedUnit unit, int copyCount) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
-        if (reference.round() < graph.getQuorumRound() - RECENT_ROUND_COUNT || creator == context.getOwnIndex()) {
+        if (reference.round() < graph.getQuorumRound() - RECENT_ROUND_COUNT
+                || graph.getNewestRound(peer) < graph.getQuorumRound() - CURRENT_PEER_ROUNDS
+                || creator == context.getOwnIndex()) {
             return;
         }
         if (copyCount >= WITHHELD_COPY_COUNT) {
@@ -132,12 +143,15 @@ public final class StagingMode {
         }
         relayDebtBytes += unit.getPayloadBytes();
         if (relayDebtBytes > MAX_RELAY_DEBT_BYTES * withheldRounds.length) {
-            LOGGER.warn(
-                    "creators withhold units, and this validator has relayed excessBytes={}; payloads are staged for durationMillis={}",
+            relayDemandMillis = context.getNowMillis() < repetitionEndMillis
+                    ? Math.min(RELAY_DEMAND_FACTOR * relayDemandMillis, StagingDemand.MAX_DURATION_MILLIS)
+                    : MIN_RELAY_DEMAND_MILLIS;
+            repetitionEndMillis = context.getNowMillis() + relayDemandMillis + REPETITION_MILLIS;
+            LOGGER.info(
+                    "peers lack recent units, of which this validator has relayed excessBytes={}; payloads are staged for durationMillis={}",
                     relayDebtBytes,
                     relayDemandMillis);
             extendDemand(relayDemandMillis);
-            relayDemandMillis = Math.min(2 * relayDemandMillis, StagingDemand.MAX_DURATION_MILLIS);
             relayDebtBytes = 0;
         }
     }

@@ -1,7 +1,5 @@
 package org.nauset.simulator.scripted;
 
-import org.nauset.protocol.version.ProtocolRules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -28,6 +26,7 @@ import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
 import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
+import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.engine.EventScheduler;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;

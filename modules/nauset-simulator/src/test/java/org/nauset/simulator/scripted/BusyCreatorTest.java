@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreTuning;

@@ -1,29 +1,28 @@
 package org.nauset.simulator.scripted;
 
-import org.nauset.consensus.message.WithholdingReport;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import org.nauset.protocol.encoding.Bytes;
 import java.util.Collections;
-import java.util.function.Consumer;
-import org.nauset.consensus.port.CoreTuning;
-import org.nauset.protocol.envelope.Envelope;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
-import java.util.Set;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.StagedUnit;
-import org.nauset.consensus.staging.StagingLimits;
-import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.WithholdingReport;
+import org.nauset.consensus.port.CoreTuning;
+import org.nauset.consensus.staging.StagingLimits;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitPayload;
-import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Staged payloads: when their units are linked, and what lost messages, restarts and liars change. Validator 3 is the liar. */
 class StagedPayloadsTest {
@@ -186,7 +185,8 @@ class StagedPayloadsTest {
         cluster.observeDeliveries(delivery -> deliveredCount[0] += delivery.message() instanceof StagedPayload ? 1 : 0);
 
         for (int offset = 0; offset < 16; offset++) {
-            liar.network.send(0, new StagedPayload(3, cluster.getStatus(0).quorumRound() - offset, createFullPayload()));
+            liar.network.send(
+                    0, new StagedPayload(3, cluster.getStatus(0).quorumRound() - offset, createFullPayload()));
             cluster.runFor(0);
         }
         cluster.runFor(1000);

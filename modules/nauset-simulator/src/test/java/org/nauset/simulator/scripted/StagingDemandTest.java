@@ -1,21 +1,21 @@
 package org.nauset.simulator.scripted;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.StagingDemand;
+import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.unit.Unit;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.nauset.consensus.message.StagingDemand;
-import org.junit.jupiter.api.Test;
-import java.util.TreeSet;
-import org.nauset.protocol.unit.Unit;
-import org.nauset.consensus.message.UnitMessage;
-import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** When validators demand staging, and how they begin and end it. */
 class StagingDemandTest {
@@ -46,7 +46,8 @@ class StagingDemandTest {
         startCluster(script -> script.delayModel = (_, _) -> 60_000);
         List<Integer> creators = cluster.listRunningIndexes();
         cluster.runByteLoad(1000, 3000, creators);
-        cluster.dropDeliveries(delivery -> delivery.sender() >= 5 && delivery.recipient() % 5 > 0 && delivery.recipient() < 5);
+        cluster.dropDeliveries(
+                delivery -> delivery.sender() >= 5 && delivery.recipient() % 5 > 0 && delivery.recipient() < 5);
         cluster.runByteLoad(2000, 3000, creators);
         long round = cluster.getStatus(1).quorumRound();
         long[] relayedBytes = {0};

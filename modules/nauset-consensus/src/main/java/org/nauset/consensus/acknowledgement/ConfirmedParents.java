@@ -74,6 +74,10 @@ public final class ConfirmedParents implements ParentPolicy {
     private final Callbacks callbacks;
     private final VoteSender sender;
     private final PayloadPacer pacer;
+
+    /** A staged payload can wait for rounds to pass, so a vote that a round needs must not wait behind it. */
+    private final PayloadPacer unitPacer;
+
     private final PayloadPacer unstagedPacer;
     private final Deque<UnstagedUnit> pacedUnits = new ArrayDeque<>();
     private final StagingMode mode;
@@ -101,6 +105,7 @@ public final class ConfirmedParents implements ParentPolicy {
         this.callbacks = callbacks;
         sender = new VoteSender(context);
         pacer = PayloadPacer.createForVotes(context, registry, callbacks::isChecking);
+        unitPacer = PayloadPacer.createForVotes(context, registry, callbacks::isChecking);
         unstagedPacer = PayloadPacer.createForUnstagedUnits(context, registry);
         mode = new StagingMode(context, graph);
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
@@ -207,6 +212,7 @@ public final class ConfirmedParents implements ParentPolicy {
         }
         deadlineMillis = Math.min(deadlineMillis, stalls.runStep(!deferredUnits.isEmpty()));
         deadlineMillis = Math.min(deadlineMillis, pacer.passDuePayloads());
+        deadlineMillis = Math.min(deadlineMillis, unitPacer.passDuePayloads());
         deferredUnits.stream().filter(UnitVote::hasQuorum).toList().forEach(this::releaseUnit);
         return Math.min(deadlineMillis, payloads.sendRequests());
     }
@@ -223,6 +229,7 @@ public final class ConfirmedParents implements ParentPolicy {
         votes.removeBelow(graph.getFloor());
         payloads.closeSlots();
         pacer.releaseCharges();
+        unitPacer.releaseCharges();
         unstagedPacer.releaseCharges();
     }
 
@@ -255,7 +262,7 @@ public final class ConfirmedParents implements ParentPolicy {
 
     @Override
     public long getVerifiedSignatureCount() {
-        return pacer.getVerifiedSignatureCount();
+        return pacer.getVerifiedSignatureCount() + unitPacer.getVerifiedSignatureCount();
     }
 
     private boolean isLagging() {
@@ -340,7 +347,7 @@ public final class ConfirmedParents implements ParentPolicy {
         }
         if (context.getNowMillis() >= vote.getQueryMillis()) {
             if (vote.isUnenforced || vote.getReference().round() <= restartRound) {
-                vote.startPacing(pacer);
+                vote.startPacing(unitPacer);
             }
             vote.sendQuery(context.getNowMillis());
         }
@@ -369,13 +376,13 @@ public final class ConfirmedParents implements ParentPolicy {
         public void startVote(UnitState state) {
             UnitVote vote = findVote(state);
             if (vote != null) {
-                vote.startPacing(pacer);
+                vote.startPacing(unitPacer);
             }
         }
 
         @Override
         public void startAllVotes() {
-            deferredUnits.forEach(vote -> vote.startPacing(pacer));
+            deferredUnits.forEach(vote -> vote.startPacing(unitPacer));
         }
 
         private @Nullable UnitVote findVote(UnitState state) {

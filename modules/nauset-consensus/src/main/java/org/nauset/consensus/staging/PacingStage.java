@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
-import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.port.Clock;
+import org.nauset.protocol.genesis.Genesis;
 
 /**
  * Bounds one cost of the payloads that pass. Each creator has a window of twice the median creator's open cost, which f liars cannot
@@ -92,23 +92,23 @@ final class PacingStage {
      * @param listener receives each added payload that still needs a vote, in each creator's order unless the pool works on one
      */
     PacingStage(
-            CoreContext context,
+            Clock clock,
+            int validatorCount,
             ToIntFunction<PayloadCost> costGetter,
             long minWindowCost,
             double poolCostPerMillisecond,
             boolean limitsExpensiveRate,
             PoolWork poolWork,
             Consumer<PacedPayload> listener) {
-        clock = context.ports().clock();
-        quorumSize = context.cluster().getCommittee().getQuorumSize();
+        this.clock = clock;
+        quorumSize = validatorCount - Genesis.computeFaultBound(validatorCount);
         this.costGetter = costGetter;
         this.minWindowCost = minWindowCost;
         this.poolCostPerMillisecond = poolCostPerMillisecond;
         this.limitsExpensiveRate = limitsExpensiveRate;
         this.poolWork = poolWork;
         this.listener = listener;
-        accounts =
-                Stream.generate(Account::new).limit(context.getValidatorCount()).toList();
+        accounts = Stream.generate(Account::new).limit(validatorCount).toList();
     }
 
     void addPayload(PacedPayload payload) {

@@ -60,7 +60,8 @@ public final class PayloadPacer {
         this.registry = registry;
         this.isChecking = isChecking;
         signatureStage = new PacingStage(
-                context,
+                context.ports().clock(),
+                context.getValidatorCount(),
                 PayloadCost::envelopeCount,
                 MIN_WINDOW_ENVELOPE_COUNT,
                 poolEnvelopesPerMillisecond,
@@ -68,7 +69,8 @@ public final class PayloadPacer {
                 (payload, completionHandler) -> checkEnvelopes(payload, payload.loadEnvelopes(), completionHandler),
                 PacedPayload::voteHeld);
         byteStage = new PacingStage(
-                context,
+                context.ports().clock(),
+                context.getValidatorCount(),
                 PayloadCost::sizeBytes,
                 MIN_WINDOW_BYTES,
                 Math.max(

@@ -277,6 +277,31 @@ class StagedPayloadsTest {
                 .hasSize(FULL_PAYLOAD_COUNT);
     }
 
+    /** The second withheld payload waits until the first is certified, which needs rounds, which need the votes for the unit. */
+    @Test
+    void voteThatARoundNeedsDoesNotWaitBehindAStagedPayload() {
+        startWithLiar();
+        for (int count = 0; count < 4; count++) {
+            PayloadKey key = stagePayload(createFullPayload(), List.of(0, 1));
+            liar.network.broadcast(createVotes(key, PayloadVotes.WITHHELD));
+        }
+        long round = cluster.pauseRounds();
+        cluster.stopValidator(2);
+        cluster.resumeRounds();
+        cluster.runFor(100);
+        List<PayloadVotes.Vote> unitVotes = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof PayloadVotes(List<PayloadVotes.Vote> votes)) {
+                votes.stream().filter(vote -> vote.hasFlag(PayloadVotes.UNIT)).forEach(unitVotes::add);
+            }
+        });
+
+        liar.network.broadcast(liar.signUnit(round + 1, createFullPayload()));
+        cluster.runFor(4000);
+
+        assertThat(unitVotes).anyMatch(vote -> vote.hasFlag(PayloadVotes.HELD));
+    }
+
     @Test
     void lineOfStagedPayloadsShrinksAfterADelayOfTheVotes() {
         startCluster(_ -> {});

@@ -25,19 +25,20 @@ final class PeerReports {
     /** The peak is the highest estimate of the last two such periods. */
     private static final long PEAK_PERIOD_MILLIS = 10_000;
 
+    /** The same for the capacity. A fault can slow down all recipients for longer than the peak lasts. */
+    private static final long CAPACITY_PERIOD_MILLIS = 60_000;
+
     private final int faultBound;
     private final long configuredBytesPerSecond;
     private final @Nullable ForwardingAllowance[] reports;
     private final long[] receivedMillis;
+    private final PeakMeter peak = new PeakMeter(PEAK_PERIOD_MILLIS);
+    private final PeakMeter capacity = new PeakMeter(CAPACITY_PERIOD_MILLIS);
     private boolean hasNewReport;
     private long estimatedBytesPerSecond;
-    private long peakPeriodEndMillis = Long.MIN_VALUE;
-    private long peakBytesPerSecond;
-    private long previousPeakBytesPerSecond;
     private double spreadSecondsPerByte;
     private long drainMillis;
     private long commonDrainMillis;
-    private long medianBytesPerSecond;
     private long maxAllowanceBytesPerSecond;
 
     /** @param configuredBytesPerSecond replaces the estimate, unless it is 0 */
@@ -70,7 +71,7 @@ final class PeerReports {
         int lowRank = (reportCount + 1) / 3;
         int highRank = reportCount - 1 - reportCount / 3;
         if (reportCount >= 2 * faultBound) {
-            medianBytesPerSecond = rates[(lowRank + highRank) / 2];
+            long medianBytesPerSecond = rates[(lowRank + highRank) / 2];
             double earlySecondsPerByte = 1.0 / Math.max(1, rates[highRank]);
             // With f liars, lowRank is the slowest honest recipient, so the median limits what that can add.
             double thirdSecondsPerByte = Math.min(
@@ -82,7 +83,8 @@ final class PeerReports {
             long[] drains = sortValues(ForwardingAllowance::drainMillis);
             drainMillis = drains[reportCount - 1 - lowRank];
             commonDrainMillis = drains[reportCount - 1 - highRank];
-            updatePeak(nowMillis);
+            peak.recordValue(estimatedBytesPerSecond, nowMillis);
+            capacity.recordValue(estimatedBytesPerSecond, nowMillis);
             spreadSecondsPerByte = 3 * thirdSecondsPerByte;
         }
         maxAllowanceBytesPerSecond = reportCount == 0 ? 0 : sortValues(ForwardingAllowance::bytesPerSecond)[highRank];
@@ -95,14 +97,18 @@ final class PeerReports {
 
     /** The highest recent estimate; 0 before the first one. */
     long getPeakBytesPerSecond() {
-        return isUplinkConfigured()
-                ? configuredBytesPerSecond
-                : Math.max(peakBytesPerSecond, previousPeakBytesPerSecond);
+        return isUplinkConfigured() ? configuredBytesPerSecond : peak.getPeak();
     }
 
-    /** As the median peer measures it: the uplink's rate if all copies share it, and twice that if they leave in turn. */
-    long getMedianBytesPerSecond() {
-        return isUplinkConfigured() ? configuredBytesPerSecond : medianBytesPerSecond;
+    /** Stalls and slow recipients only lower an estimate, so the highest one of a long time is the closest. */
+    long getCapacityBytesPerSecond() {
+        return isUplinkConfigured() ? configuredBytesPerSecond : capacity.getPeak();
+    }
+
+    /** Call when the uplink has become narrower. */
+    void resetPeaks() {
+        peak.resetPeak(estimatedBytesPerSecond);
+        capacity.resetPeak(estimatedBytesPerSecond);
     }
 
     /** Two thirds of the peers have measured at least this drain time. */
@@ -110,7 +116,12 @@ final class PeerReports {
         return commonDrainMillis;
     }
 
-    boolean isUplinkConfigured() {
+    /** Like {@link #isUplinkKnown}, but a third of the peers, which may be slow or lying, do not suffice. */
+    boolean isUplinkConfirmed() {
+        return isUplinkConfigured() || commonDrainMillis >= MIN_SIGNIFICANT_DRAIN_MILLIS;
+    }
+
+    private boolean isUplinkConfigured() {
         return configuredBytesPerSecond > 0;
     }
 
@@ -147,15 +158,6 @@ final class PeerReports {
     long getAllowanceBytesPerSecond(int peer) {
         ForwardingAllowance report = reports[peer];
         return report == null ? 0 : Math.min(report.bytesPerSecond(), maxAllowanceBytesPerSecond);
-    }
-
-    private void updatePeak(long nowMillis) {
-        if (nowMillis >= peakPeriodEndMillis) {
-            peakPeriodEndMillis = nowMillis + PEAK_PERIOD_MILLIS;
-            previousPeakBytesPerSecond = peakBytesPerSecond;
-            peakBytesPerSecond = 0;
-        }
-        peakBytesPerSecond = Math.max(peakBytesPerSecond, estimatedBytesPerSecond);
     }
 
     private long[] sortValues(ToLongFunction<ForwardingAllowance> getter) {

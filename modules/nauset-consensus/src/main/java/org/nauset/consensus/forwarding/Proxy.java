@@ -29,6 +29,9 @@ final class Proxy {
     /** When the newest batch that has become final was sent. */
     private long provenMillis = Long.MIN_VALUE;
 
+    /** When a batch last became final. */
+    private long successMillis = Long.MIN_VALUE;
+
     Proxy(int peer) {
         this.peer = peer;
     }
@@ -82,7 +85,12 @@ final class Proxy {
         openBatchCount--;
     }
 
-    void recordSuccess(long sentMillis) {
+    boolean hasSucceededSince(long startMillis) {
+        return successMillis >= startMillis;
+    }
+
+    void recordSuccess(long sentMillis, long nowMillis) {
+        successMillis = nowMillis;
         provenMillis = Math.max(provenMillis, sentMillis);
     }
 

@@ -22,7 +22,7 @@ final class UplinkBudget {
 
     /**
      * A slower round gives a unit no more of the uplink. With exactly q validators each round waits for the largest unit, so a budget
-     * that grew with the rounds would keep them slow. No round waits for a staged payload, so this does not apply to it.
+     * that grew with the rounds would keep them slow.
      */
     private static final double MAX_ROUND_MILLIS = 60;
 
@@ -36,7 +36,6 @@ final class UplinkBudget {
 
     private final PeerReports reports;
     private final int maxUnitBytes;
-    private final double maxRoundMillis;
 
     /** What own units would hold without forwarding. */
     private final RateMeter offered;
@@ -46,11 +45,10 @@ final class UplinkBudget {
     private final RateMeter units;
     private int recipientCount = 1;
 
-    /** Negative after a list that was larger than the rest. */
+    /** Negative after an envelope that was larger than the rest. */
     private double availableOwnBytes;
 
-    UplinkBudget(PeerReports reports, int maxUnitBytes, boolean hasStagedPayloads, long nowMillis) {
-        maxRoundMillis = hasStagedPayloads ? Double.POSITIVE_INFINITY : MAX_ROUND_MILLIS;
+    UplinkBudget(PeerReports reports, int maxUnitBytes, long nowMillis) {
         this.maxUnitBytes = maxUnitBytes;
         this.reports = reports;
         offered = new RateMeter(nowMillis);
@@ -71,7 +69,7 @@ final class UplinkBudget {
     /** Returns how many of the next unit's offeredBytes should be forwarded; 0 or less for none. */
     double recordOfferedBytes(int offeredBytes, long elapsedMillis, long nowMillis) {
         offered.recordAmount(offeredBytes, nowMillis);
-        double uplinkFraction = OWN_FRACTION * Math.min(1, maxRoundMillis / (double) elapsedMillis);
+        double uplinkFraction = OWN_FRACTION * Math.min(1, MAX_ROUND_MILLIS / (double) elapsedMillis);
         double maxRate = Math.max(computeMinOwnRate(), computeUnitRate(uplinkFraction));
         double maxBytes = maxRate / 1000 * elapsedMillis;
         boolean isExcessive = offered.getRate() > maxRate || offeredBytes > BURST_FACTOR * maxBytes;
@@ -79,19 +77,23 @@ final class UplinkBudget {
         return reports.isUplinkKnown() && isExcessive && hasClusterSpace ? offeredBytes - maxBytes : 0;
     }
 
-    /** Call once per unit. Returns how many bytes a saturated uplink can take into own units now. */
-    double refillOwnBytes(long elapsedMillis) {
+    /** Call once per unit. */
+    void refillOwnBytes(long elapsedMillis) {
         double peakRate = (double) Math.max(PeerReports.MIN_BYTES_PER_SECOND, reports.getPeakBytesPerSecond());
         double uplinkRate = MAX_OWN_FRACTION * peakRate - forwarded.getRate();
         double bytesPerMilli = Math.max(computeMinOwnRate(), uplinkRate / recipientCount) / 1000;
         availableOwnBytes =
                 Math.min(availableOwnBytes, bytesPerMilli * MAX_BURST_MILLIS) + bytesPerMilli * (double) elapsedMillis;
+    }
+
+    /** What own units can take now, if the uplink is saturated. */
+    double getAvailableOwnBytes() {
         return Math.max(0, availableOwnBytes);
     }
 
     /** Call only while the uplink is saturated. */
     void recordKeptBytes(int sizeBytes) {
-        availableOwnBytes = Math.max(-maxUnitBytes, availableOwnBytes - sizeBytes);
+        availableOwnBytes -= sizeBytes;
     }
 
     void recordForwardedBytes(int sizeBytes, long nowMillis) {

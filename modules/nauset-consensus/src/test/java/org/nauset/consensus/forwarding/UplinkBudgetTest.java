@@ -9,8 +9,7 @@ class UplinkBudgetTest {
     private static final int PEER_COUNT = 42;
     private static final int FULL_BYTES = 160_000;
 
-    private final UplinkBudget budget =
-            new UplinkBudget(new PeerReports(64, 21, 37_500_000), FULL_BYTES, /* hasStagedPayloads= */ false, 0);
+    private final UplinkBudget budget = new UplinkBudget(new PeerReports(64, 21, 37_500_000), FULL_BYTES, 0);
     private long nowMillis;
 
     @Test

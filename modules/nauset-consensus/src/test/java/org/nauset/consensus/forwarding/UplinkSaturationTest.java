@@ -19,7 +19,9 @@ class UplinkSaturationTest {
 
     @Test
     void liarsAndSlowRecipientsDoNotSaturateTheUplink() {
-        assertThat(countSaturatedRounds(600, 40, 40, peer -> peer < 2 * FAULT_BOUND - 1 ? 5000 : 40))
+        countSaturatedRounds(10, 40, 40, _ -> 40);
+
+        assertThat(countSaturatedRounds(500, 40, 40, peer -> peer < 2 * FAULT_BOUND - 1 ? 5000 : 40))
                 .isZero();
     }
 
@@ -27,7 +29,16 @@ class UplinkSaturationTest {
     void delayAtAllRecipientsDoesNotSaturateAnUplinkThatWasFaster() {
         countSaturatedRounds(10, 25, 25, _ -> 25);
 
-        assertThat(countSaturatedRounds(50, 25, 25, _ -> ROUND_MILLIS)).isZero();
+        assertThat(countSaturatedRounds(150, 25, 25, _ -> ROUND_MILLIS)).isZero();
+    }
+
+    @Test
+    void burstsSaturateAnUplinkWhoseMeanLoadIsLow() {
+        countSaturatedRounds(10, 25, 25, _ -> 25);
+
+        saturation.recordList(300 * UPLINK_BYTES_PER_MILLI);
+
+        assertThat(countSaturatedRounds(200, 25, 25, _ -> 25)).isBetween(30, 80);
     }
 
     @Test
@@ -48,7 +59,7 @@ class UplinkSaturationTest {
         countSaturatedRounds(5, 200, 200, _ -> 200);
 
         assertThat(countSaturatedRounds(600, 200, 50, _ -> 50)).isEqualTo(600);
-        assertThat(countSaturatedRounds(600, 25, 25, _ -> 25)).isLessThanOrEqualTo(20);
+        assertThat(countSaturatedRounds(600, 60, 50, _ -> 50)).isLessThanOrEqualTo(20);
     }
 
     /**

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.UplinkProbe;
 import org.nauset.consensus.port.CoreTuning;
@@ -220,6 +221,20 @@ class ForwardingTest {
     }
 
     @Test
+    void peerThatWithholdsItsPayloadsIsNoProxy() {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, script -> script.demandsStaging = true);
+        cluster.dropDeliveries(delivery -> delivery.recipient() != 0
+                && delivery.message() instanceof StagedPayload payload
+                && payload.creator() == 1);
+        runLoad(cluster, 100, List.of(1), /* isMeasured= */ false);
+        cluster.runFor(1200);
+
+        runLoad(cluster, 2000, List.of(0), /* isMeasured= */ false);
+
+        assertThat(proxyIndexes).isNotEmpty().doesNotContain(1);
+    }
+
+    @Test
     void envelopesBecomeFinalIfEveryProxyDropsThem() {
         ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
         runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
@@ -304,7 +319,11 @@ class ForwardingTest {
     }
 
     private void runLoad(ScriptedCluster cluster, int millis, List<Integer> validatorIndexes, boolean isMeasured) {
-        String payload = "x".repeat(850);
+        runLoad(cluster, millis, validatorIndexes, "x".repeat(850), isMeasured);
+    }
+
+    private void runLoad(
+            ScriptedCluster cluster, int millis, List<Integer> validatorIndexes, String payload, boolean isMeasured) {
         for (int step = 0; step < millis / STEP_MILLIS; step++) {
             for (int count = 0; count < INSTRUCTIONS_PER_STEP; count++) {
                 measuredCount += isMeasured ? 1 : 0;

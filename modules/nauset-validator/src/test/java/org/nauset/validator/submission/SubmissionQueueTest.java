@@ -234,6 +234,16 @@ final class SubmissionQueueTest {
     }
 
     @Test
+    void takesNoMoreThanASaturatedUplinkAllows() {
+        submitEnvelopes(0, 3);
+
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 0).withMaxTakenBytes(0));
+        assertThat(queue.takeEnvelopes(ancestry)).isEmpty();
+        queue.updateLoad(new ClusterLoad(0, 0, 0, 0).withMaxTakenBytes(1));
+        assertThat(queue.takeEnvelopes(ancestry)).hasSize(1);
+    }
+
+    @Test
     void requeuesOnlyOnePartOfASplitList() {
         submitEnvelopes(0, 3);
         List<Envelope> taken = queue.takeEnvelopes(ancestry);

@@ -8,26 +8,36 @@ import org.nauset.consensus.message.PipelinedPayload;
 import org.nauset.consensus.message.StagedPayload;
 import org.nauset.consensus.message.UnitMessage;
 
-/**
- * The rate at which each peer sends its own payloads. A peer that forwards still broadcasts more than the mean, so the others need no
- * allowance. A liar must therefore load its own uplink before it can load a proxy's.
- */
-final class PeerLoads {
+/** What the payloads that each peer sends show about it: whether it needs proxies, and whether it can be one. */
+final class PeerPayloads {
     /** Between the mean and what {@link UplinkBudget} keeps. */
     private static final double MIN_RELATIVE_LOAD = 1.2;
 
     /** Payloads arrive in bursts, and pause while earlier ones await their confirmations. */
     private static final long HOLD_MILLIS = 3000;
 
+    /** About twice the heights from a payload's arrival to its block, with staging. */
+    private static final int OVERDUE_HEIGHT_COUNT = 16;
+
+    /** A peer that has abandoned a payload in a restart may send no other. */
+    private static final int EXPIRY_HEIGHT_COUNT = 256;
+
     private final List<RateMeter> meters;
     private final long[] busyEndMillis;
 
-    PeerLoads(int validatorCount, long nowMillis) {
+    /** By peer, the certified height at the first arrival of a payload since one became final, or Long.MAX_VALUE. */
+    private final long[] pendingHeights;
+
+    private long certifiedHeight;
+
+    PeerPayloads(int validatorCount, long nowMillis) {
         meters = Stream.generate(() -> new RateMeter(nowMillis))
                 .limit(validatorCount)
                 .toList();
         busyEndMillis = new long[validatorCount];
         Arrays.fill(busyEndMillis, Long.MIN_VALUE);
+        pendingHeights = new long[validatorCount];
+        Arrays.fill(pendingHeights, Long.MAX_VALUE);
     }
 
     void recordMessage(int peer, PeerMessage message, long nowMillis) {
@@ -42,6 +52,7 @@ final class PeerLoads {
         };
         if (payloadBytes > 0) {
             meters.get(peer).recordAmount(payloadBytes, nowMillis);
+            pendingHeights[peer] = Math.min(pendingHeights[peer], certifiedHeight);
         }
     }
 
@@ -55,6 +66,23 @@ final class PeerLoads {
         }
     }
 
+    void recordFinalPayload(int peer) {
+        pendingHeights[peer] = Long.MAX_VALUE;
+    }
+
+    void recordCertifiedHeight(long height) {
+        certifiedHeight = height;
+        Arrays.setAll(
+                pendingHeights,
+                peer -> height - pendingHeights[peer] > EXPIRY_HEIGHT_COUNT ? Long.MAX_VALUE : pendingHeights[peer]);
+    }
+
+    /** True if the peer sends payloads, and none becomes final. It withholds them from others, or is paced. */
+    boolean hasOverduePayload(int peer) {
+        return certifiedHeight - pendingHeights[peer] > OVERDUE_HEIGHT_COUNT;
+    }
+
+    /** A peer that forwards still broadcasts more than the mean. A liar must therefore load its own uplink before it can load a proxy's. */
     boolean isBusy(int peer, long nowMillis) {
         return nowMillis < busyEndMillis[peer];
     }

@@ -24,6 +24,8 @@ final class SuspensionPolicy {
 
     private static final int SLOWDOWN_DIVISOR = 4;
 
+    private static final int MAX_RETRY_LAG_BLOCKS = 2 * LagNotice.MIN_LAG_BLOCKS;
+
     private static final int BACKOFF_FACTOR = 4;
     private static final long MIN_BACKOFF_MILLIS = 2000;
     /** Also the time without a suspension that resets the backoff. */
@@ -47,6 +49,9 @@ final class SuspensionPolicy {
 
     private HeightProgress clusterProgress = new HeightProgress(1, SLOWDOWN_MILLIS);
     private boolean isSuspended;
+    /** The latest suspension ended without a lag. */
+    private boolean isRetrying;
+
     private boolean isCatchingUp;
     private long suspendedMillis;
     private long backoffMillis;
@@ -83,6 +88,9 @@ final class SuspensionPolicy {
                 && (hasClusterSlowed(nowMillis)
                         || nowMillis >= suspendedMillis + (isLagging ? MAX_SUSPENSION_MILLIS : backoffMillis))) {
             resumeRounds(nowMillis);
+            isRetrying = !isLagging;
+        } else if (maySuspend && hasRetryFailed(latest)) {
+            suspendRounds(nowMillis);
         } else if (!isLagging) {
             sample = null;
         } else if (sample == null) {
@@ -102,19 +110,29 @@ final class SuspensionPolicy {
             }
         } else if (maySuspend && clusterRate > 0 && ownRate <= clusterRate && latest.getLagBlocks() > ownRate) {
             blocksPerSecond = ownRate;
-            suspendRounds(latest, clusterRate);
+            clusterProgress = new HeightProgress(
+                    Math.clamp(clusterRate / SLOWDOWN_DIVISOR, 1, CatchUpPolicy.LAG_BLOCKS), SLOWDOWN_MILLIS);
+            clusterProgress.recordHeight(latest.clusterHeight(), latest.timeMillis());
+            suspendRounds(latest.timeMillis());
         }
     }
 
-    private void suspendRounds(Sample latest, long clusterRate) {
-        suspendedMillis = latest.timeMillis();
+    /** A quorum may need this validator at any time, so a retry gets no whole sample in which to fall behind. */
+    private boolean hasRetryFailed(Sample latest) {
+        return isRetrying
+                && latest.getLagBlocks() > MAX_RETRY_LAG_BLOCKS
+                && isTooSlow(latest.timeMillis())
+                && !hasClusterSlowed(latest.timeMillis());
+    }
+
+    private void suspendRounds(long nowMillis) {
+        suspendedMillis = nowMillis;
         backoffMillis = isTooSlow(suspendedMillis)
                 ? Math.clamp(BACKOFF_FACTOR * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS)
                 : 0;
         isSuspended = true;
-        clusterProgress = new HeightProgress(
-                Math.clamp(clusterRate / SLOWDOWN_DIVISOR, 1, CatchUpPolicy.LAG_BLOCKS), SLOWDOWN_MILLIS);
-        clusterProgress.recordHeight(latest.clusterHeight(), suspendedMillis);
+        isRetrying = false;
+        sample = null;
     }
 
     private void resumeRounds(long nowMillis) {

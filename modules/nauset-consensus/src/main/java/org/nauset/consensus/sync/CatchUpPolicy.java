@@ -140,6 +140,11 @@ final class CatchUpPolicy {
         return suspension.isSuspended();
     }
 
+    /** See {@link SuspensionPolicy#recordTask}. */
+    void recordTask(long durationMillis) {
+        suspension.recordTask(durationMillis);
+    }
+
     /** True if this validator has recently been too slow for the rounds. */
     boolean isTooSlow() {
         return suspension.isTooSlow(context.getNowMillis());

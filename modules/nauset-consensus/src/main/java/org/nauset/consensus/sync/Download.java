@@ -14,6 +14,7 @@ abstract class Download {
     State state = State.AWAITING_REPLY;
     long requestId;
     long requestMillis;
+    long replyMillis;
     long timeoutMillis;
     /** The bulk bytes received from the peer before the request. */
     long initialReceivedBytes;

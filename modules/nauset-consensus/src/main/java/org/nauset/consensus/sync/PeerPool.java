@@ -146,6 +146,7 @@ final class PeerPool {
                     && download.state != Download.State.ANSWERED
                     && type.isInstance(download)) {
                 download.state = Download.State.ANSWERED;
+                download.replyMillis = context.getNowMillis();
                 recordReplyTime(download);
                 return type.cast(download);
             }

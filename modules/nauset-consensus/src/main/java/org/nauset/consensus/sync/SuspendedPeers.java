@@ -1,5 +1,6 @@
 package org.nauset.consensus.sync;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerStatus;
@@ -12,20 +13,31 @@ import org.nauset.protocol.encoding.Bytes;
  * lane is down, so the repairs of a new connection apply when it resumes.
  */
 public final class SuspendedPeers extends ForwardingPeerNetwork {
+    /** Each resumption makes this validator repeat its open payloads and votes. An earlier one waits for a later status. */
+    private static final long MIN_RESUMPTION_INTERVAL_MILLIS = 1000;
+
+    private final long[] nextResumptionMillis;
     private final BitSet allPeers = new BitSet();
     private final BitSet suspendedPeers = new BitSet();
 
     public SuspendedPeers(PeerNetwork network, int validatorCount, int ownIndex) {
         super(network);
+        nextResumptionMillis = new long[validatorCount];
+        Arrays.fill(nextResumptionMillis, Long.MIN_VALUE);
         allPeers.set(0, validatorCount);
         allPeers.clear(ownIndex);
     }
 
     /** Returns true if peer has resumed with this status. */
-    public boolean recordStatus(int peer, PeerStatus status) {
-        boolean wasSuspended = suspendedPeers.get(peer);
-        suspendedPeers.set(peer, status.isSuspended());
-        return wasSuspended && !status.isSuspended();
+    public boolean recordStatus(int peer, PeerStatus status, long nowMillis) {
+        if (status.isSuspended()) {
+            suspendedPeers.set(peer);
+        } else if (suspendedPeers.get(peer) && nowMillis >= nextResumptionMillis[peer]) {
+            suspendedPeers.clear(peer);
+            nextResumptionMillis[peer] = nowMillis + MIN_RESUMPTION_INTERVAL_MILLIS;
+            return true;
+        }
+        return false;
     }
 
     @Override

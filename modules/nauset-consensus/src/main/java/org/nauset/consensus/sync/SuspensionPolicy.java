@@ -26,6 +26,9 @@ final class SuspensionPolicy {
 
     private static final int MAX_RETRY_LAG_BLOCKS = 2 * LagNotice.MIN_LAG_BLOCKS;
 
+    /** The backoff ends early once the workers are this much faster than at any failed retry. */
+    private static final int SPEEDUP_FACTOR = 4;
+
     private static final int BACKOFF_FACTOR = 4;
     private static final long MIN_BACKOFF_MILLIS = 2000;
     /** Also the time without a suspension that resets the backoff. */
@@ -55,12 +58,21 @@ final class SuspensionPolicy {
     private boolean isCatchingUp;
     private long suspendedMillis;
     private long backoffMillis;
+    private long taskMillis;
+    /** The lowest taskMillis at which a retry has begun, since the backoff was reset. */
+    private long retryTaskMillis;
+
     private long backoffResetMillis = Long.MIN_VALUE;
     /** The own progress in the sample that caused the suspension. */
     private long blocksPerSecond;
 
     boolean isSuspended() {
         return isSuspended;
+    }
+
+    /** Takes the time that a worker has needed for downloaded blocks, including the wait for it. */
+    void recordTask(long durationMillis) {
+        taskMillis = (taskMillis + durationMillis) / 2;
     }
 
     /** True during a suspension and for a while after it. */
@@ -86,7 +98,8 @@ final class SuspensionPolicy {
                 isSuspended ? SUSPENDED_SAMPLE_MILLIS : isCatchingUp ? CATCH_UP_SAMPLE_MILLIS : SAMPLE_MILLIS;
         if (isSuspended
                 && (hasClusterSlowed(nowMillis)
-                        || nowMillis >= suspendedMillis + (isLagging ? MAX_SUSPENSION_MILLIS : backoffMillis))) {
+                        || nowMillis >= suspendedMillis + (isLagging ? MAX_SUSPENSION_MILLIS : backoffMillis)
+                        || (!isLagging && SPEEDUP_FACTOR * taskMillis < retryTaskMillis))) {
             resumeRounds(nowMillis);
             isRetrying = !isLagging;
         } else if (maySuspend && hasRetryFailed(latest)) {
@@ -137,6 +150,7 @@ final class SuspensionPolicy {
 
     private void resumeRounds(long nowMillis) {
         isSuspended = false;
+        retryTaskMillis = backoffMillis == 0 ? taskMillis : Math.min(retryTaskMillis, taskMillis);
         sample = null;
         backoffResetMillis = nowMillis + MAX_BACKOFF_MILLIS;
     }

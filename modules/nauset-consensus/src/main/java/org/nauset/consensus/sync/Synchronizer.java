@@ -192,6 +192,8 @@ public final class Synchronizer {
     private void handleDownloadResult(BlockDownload download, Outcome outcome, List<CertifiedBlock> verifiedBlocks) {
         if (download.isBackfill) {
             backfill.recordOutcome(download, outcome);
+        } else if (!verifiedBlocks.isEmpty()) {
+            policy.recordTask(context.getNowMillis() - download.replyMillis);
         }
         for (CertifiedBlock block : verifiedBlocks) {
             blocks.addBlock(block);

@@ -63,6 +63,20 @@ class SuspensionPolicyTest {
         assertThat(suspensionSeconds).containsExactly(0, 2, 8, 32, 32);
     }
 
+    @Test
+    void fasterWorkersEndTheBackoffOnce() {
+        policy.recordTask(200);
+        runUntilChange(5000, 2, CLUSTER_RATE);
+        runUntilChange(5000, 1000, CLUSTER_RATE);
+        runUntilChange(5000, 2, CLUSTER_RATE);
+
+        List.of(5, 5, 5).forEach(policy::recordTask);
+
+        assertThat(runUntilChange(10_000, 1000, CLUSTER_RATE)).isLessThan(200);
+        runUntilChange(5000, 2, CLUSTER_RATE);
+        assertThat(runUntilChange(10_000, 1000, CLUSTER_RATE)).isEqualTo(8000);
+    }
+
     /** Returns the time until the suspension has begun or ended, or maxMillis. */
     private int runUntilChange(int maxMillis, int ownRate, int clusterRate) {
         boolean wasSuspended = policy.isSuspended();

@@ -3,6 +3,7 @@ package org.nauset.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.ProcessTiming;
@@ -95,6 +97,21 @@ class SuspendedRoundsTest {
         cluster.startValidator(0);
 
         cluster.waitForIdenticalBlocks(10);
+    }
+
+    @Test
+    void liarThatKeepsResumingCausesOneRepairPerSecond() {
+        ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
+        ByzantinePeer liar = cluster.getByzantinePeer(3);
+        int[] repairCount = {0};
+        liar.setResponder((peer, message) -> repairCount[0] += peer == 0 && message instanceof WithholdingReport ? 1 : 0);
+
+        for (int count = 0; count < 100; count++) {
+            liar.network.send(0, new PeerStatus(0, 0, 1, count % 2 * PeerStatus.SUSPENDED_ROUND, new BitSet()));
+            cluster.runFor(25);
+        }
+
+        assertThat(repairCount[0]).isEqualTo(3);
     }
 
     private ScriptedCluster createCluster(int protocolVersion) {

@@ -110,6 +110,7 @@ public final class GatewayStateMachine implements AutoCloseable {
             return null;
         }
         if (isForced) {
+            takeoverTimer.recordTakeover(context.clock().getMonotonicMillis());
             LOGGER.warn(
                     "Took the journal from an instance that has not advanced beyond height={}", holderHeight.orElse(0));
         }

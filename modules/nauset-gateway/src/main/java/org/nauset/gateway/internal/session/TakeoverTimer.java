@@ -8,6 +8,17 @@ final class TakeoverTimer {
     /** A longer wait for a new block is an outage of the cluster or of this instance, for which the holder is not replaced. */
     static final long MAX_BLOCK_INTERVAL_MILLIS = 5_000;
 
+    /**
+     * A recovery starts over at each takeover, and can take longer than TAKEOVER_TIMEOUT_MILLIS. So each takeover doubles the
+     * timeout up to this, and RESET_TIMEOUT_COUNT timeouts without one reset it.
+     */
+    private static final long MAX_TAKEOVER_TIMEOUT_MILLIS = 160_000;
+
+    /** Two instances that replace each other need two timeouts per turn. */
+    private static final int RESET_TIMEOUT_COUNT = 4;
+
+    private long timeoutMillis = TAKEOVER_TIMEOUT_MILLIS;
+    private long takeoverMillis;
     private OptionalLong lastHolderHeight = OptionalLong.empty();
     private long lastOwnHeight;
     private long lastBlockMillis;
@@ -26,6 +37,15 @@ final class TakeoverTimer {
         }
         lastOwnHeight = ownHeight;
         lastBlockMillis = nowMillis;
-        return nowMillis - startMillis >= TAKEOVER_TIMEOUT_MILLIS;
+        if (nowMillis - takeoverMillis >= RESET_TIMEOUT_COUNT * timeoutMillis) {
+            timeoutMillis = TAKEOVER_TIMEOUT_MILLIS;
+        }
+        return nowMillis - startMillis >= timeoutMillis;
+    }
+
+    /** Call when a due takeover has succeeded. */
+    void recordTakeover(long nowMillis) {
+        takeoverMillis = nowMillis;
+        timeoutMillis = Math.min(MAX_TAKEOVER_TIMEOUT_MILLIS, 2 * timeoutMillis);
     }
 }

@@ -118,7 +118,7 @@ final class SuspensionPolicy {
         long ownRate = latest.computeRate(first, Sample::ownHeight);
         long clusterRate = latest.computeRate(first, Sample::clusterHeight);
         if (isSuspended) {
-            if (ownRate <= blocksPerSecond && ownRate < clusterRate) {
+            if (ownRate < blocksPerSecond && ownRate < clusterRate) {
                 resumeRounds(latest.timeMillis());
             }
         } else if (maySuspend && clusterRate > 0 && ownRate <= clusterRate && latest.getLagBlocks() > ownRate) {

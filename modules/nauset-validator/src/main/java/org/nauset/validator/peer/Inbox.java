@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.nauset.consensus.message.LagNotice;
 import org.nauset.consensus.message.VerifiedMessage;
 
 /**
@@ -13,6 +14,9 @@ import org.nauset.consensus.message.VerifiedMessage;
 final class Inbox {
     /** The heap of a small decoded message, which also makes the byte limit a limit on the message count. */
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+    /** A slow validator gets more of these cheap messages than it runs steps, and its block replies would wait behind them. */
+    private static final int MAX_NOTICES_PER_POLL = 256;
 
     private record QueuedMessage(VerifiedMessage message, long retainedBytes) {}
 
@@ -26,12 +30,19 @@ final class Inbox {
         return readyQueues.isEmpty();
     }
 
-    /** Gives at most maxTurnCount turns of one message each. Called by one thread. */
+    /** Gives at most maxTurnCount turns of one message each, besides lag notices. Called by one thread. */
     void pollInputs(PeerInputHandler handler, int maxTurnCount) {
-        for (int turnCount = 0; turnCount < maxTurnCount; turnCount++) {
+        int turnCount = 0;
+        int noticeCount = 0;
+        while (turnCount < maxTurnCount && noticeCount < MAX_NOTICES_PER_POLL) {
             LinkQueue queue = readyQueues.poll();
             if (queue == null) {
                 return;
+            }
+            if (queue.hasNoticeFirst()) {
+                noticeCount++;
+            } else {
+                turnCount++;
             }
             queue.deliverInput(handler);
         }
@@ -75,6 +86,11 @@ final class Inbox {
 
         long getQueuedBytes() {
             return queuedBytes.get();
+        }
+
+        private boolean hasNoticeFirst() {
+            QueuedMessage first = messages.peek();
+            return first != null && first.message().getMessage() instanceof LagNotice;
         }
 
         private void markReady() {

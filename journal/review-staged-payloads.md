@@ -30,3 +30,16 @@ Smaller finds:
 - f liars can request 32 MB/s of payloads that they already hold from each validator.
 - Under a flood, the pool gives a busy honest creator 0.73 MB/s and 545 envelopes a second above its window, so it depends on forwarding.
 - With f creators crashed or empty, the median is the 26th percentile of the others. Many honest payloads then pass through the pool, where every validator checks them.
+
+## Staging on demand
+
+The same model then read `0f57b8ad`, in which R1, R2, R4 and R5 are closed, and staging applies only on demand. Safety still holds. It found no permanent stall, because every validator votes for all deferred units after 3 s without a round.
+
+| | Attack or accident | Effect | Proposed fix |
+|---|---|---|---|
+| D1 | A liar keeps a demand active, but always less than 2 s from its end. No validator counts its relays while a demand is active, and none is sure that all others enforce it | No honest demand can arise, and unstaged units get votes as in R3 | Count relays until the demand is certain |
+| D2 | A liar sends demands of 50 ms to 22 validators without a pause. They repeat one per second | Only those enforce staging, and wait 100 ms in every round | Enforce only what was repeated |
+| D3 | After a demand, a slow creator puts its pipelined payload into a round that is enforced everywhere | That unit and its descendants are unlinkable until the floor passes, or stall a round for 0.7 s | Requeue the payload |
+| D4 | A validator whose input is delayed by over 1 s takes each repetition for an extension | The demand lasts as long as it lags | Do not extend by a repetition |
+| D5 | An honest creator stages an identical payload twice, and the second confirmations trail its unit | A peer may refuse its payloads for 4,096 rounds | No penalty while an unused slot has the digest |
+| D6 | f / 3 + 1 false reports of withholding, or a single one among nine validators, make a creator expensive | A busy creator among idle ones has one payload open at a time | A higher threshold, or a minimum allowance |

@@ -4,8 +4,8 @@ package org.nauset.consensus.port;
  * The cluster's load when an own unit is created.
  *
  * @param newEnvelopeCount the envelopes in all units that were admitted for verification since the previous own unit
- * @param newInstructionCount the instructions in those envelopes
- * @param newPayloadBytes their encoded size
+ * @param newInstructionCount the instructions in those envelopes, without those that could add no entry
+ * @param newPayloadBytes the envelopes' encoded size
  * @param mergeDelayMillis how long an envelope should wait for its gateway's next ones
  * @param stoppedCreatorCount the validators from which no unit was admitted for a few rounds, at most f
  * @param isUplinkFull true if own envelopes exceed their part of this validator's uplink

@@ -106,13 +106,37 @@ threads were runnable for 85 to 100% of the time with 0.25 cores. One run each, 
 Nice 10 leaves a thread 5% of a core beside two busy processes of the same group, which would bring back [the frozen validators](bugs/busy-host-freezes-validator.md). So the pools of a round **rise to nice -10** instead, which ranks
 them alike. That needs a privilege, which the systemd unit grants. Without it, as in the Helm chart, nothing changes.
 
+A further run with mixed lies gave each quarter of the hosts one combination. The coefficients are for the 13 s after the onset, with standard errors of 5 and 13 points.
+
+| | Time in consensus steps | Signature budget | Longest time from decision to share at the onset: median host; worst |
+|---|---|---|---|
+| Neither | | | 677; 1,484 ms |
+| **The pools of a round at nice -10** | -23% | -33% | 529; 1,631 ms |
+| Checks and client loops at nice 10 | -3% | -43% | 1,353; 2,737 ms |
+| Both | | | 846; 2,465 ms |
+
+So blocks do wait for checks at a fault's onset, when liars have just stopped attesting, and checks must not yield to the compiler. The lower budget is a cost: it times the checks with their preemptions.
+
+### The order of checks
+
+Ordered units wait while any assigned unit is queued. Two changes were simulated: alternating between the two queues, and flushing the attestation of a unit that is two rounds old within 40 ms. These are p99 in ms for 22 validators
+with the round limits of 64, at 14,000/s, with seven that flood and attest nothing. No variant wins consistently, so none was kept.
+
+| Cores; seed | Unchanged | Alternating | Early flush | Both | Ordered units first |
+|---|---|---|---|---|---|
+| 1.2; 1 | 6,971 | 5,693 | 6,033 | | 6,213 |
+| 1.2; 2 | 9,502 | 5,627 | 5,836 | 10,371 | |
+| 1.7; 1 | 2,032 | 2,199 | 3,078 | 3,452 | |
+| 1.7; 2 | 1,672 | 3,631 | 1,638 | 3,096 | |
+| 2.2; 3 | 1,249 | 1,170 | 1,199 | 1,191 | |
+
 ### Not changed
 
 - **Pacing on unchecked signatures** cost the worst host 3% of its time with 21 killed, and the median one 0.3%. Under an unattested flood, pacing and pauses took 172 ms of a round of 444 ms, on a few hosts. Those now shed.
   In version 4 both rules stay, because they bound a flood. Version 5 bounds it by its pacer.
 - **The consensus thread's profile** is flat, in a simulation of 43 validators: admission 19%, creation 14%, the status of each step 9%, and attestations, certification, ordering and execution 6 to 7% each. No part is worth more than 0.04 cores.
-- **Scarce credit at a fault's onset** had two causes. Up to 46 hosts took their uplinks for full, which [forwarding](forwarding.md) decides, and the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small.
-  The window was no cause: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.
+- **Scarce credit at a fault's onset** had three causes. Most hosts took their uplinks for full, which [forwarding](forwarding.md) decides, the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small,
+  and [a flood passed for a surge](bugs/flood-passed-for-a-surge.md). On saturated hosts the budget is still only about 140 signatures, which rounds of 350 ms fill. The window was no cause by itself: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.
 
 ## Limits
 

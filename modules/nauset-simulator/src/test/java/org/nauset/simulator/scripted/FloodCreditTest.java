@@ -3,8 +3,10 @@ package org.nauset.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.validator.submission.CreditAllocator;
@@ -17,6 +19,16 @@ class FloodCreditTest {
     @ParameterizedTest
     @EnumSource(names = {"FLOOD_INSTRUCTIONS", "FLOOD_FULL_UNITS"})
     void instructionsThatAddNoEntryDoNotShrinkTheCreditWindow(FaultAction action) {
+        assertWindowIsKept(action);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void copiesOfOpenInstructionsDoNotShrinkTheCreditWindow() {
+        assertWindowIsKept(FaultAction.FLOOD);
+    }
+
+    private static void assertWindowIsKept(FaultAction action) {
         ScriptedCluster cluster = new ScriptedCluster(
                 script -> script.lies = List.of(Fault.createLie(9, Fault.NO_END_SECONDS, action, List.of(0), 2)));
         cluster.runLoad(0, 800, HONEST_INDEXES);

@@ -235,6 +235,21 @@ class ForwardingTest {
     }
 
     @Test
+    void smallPayloadsDoNotInheritTheDelayOfLargeOnes() {
+        ScriptedCluster cluster = createCluster(20 * UPLINK_BYTES_PER_SECOND, script -> script.demandsStaging = true);
+        cluster.runFor(2000);
+        cluster.delayDeliveries(delivery -> delivery.message() instanceof StagedPayload ? 600 : 0);
+        runLoad(cluster, 1000, List.of(0), /* isMeasured= */ false);
+
+        for (int round = 0; round < 60; round++) {
+            submitInstruction(cluster, 0, "x", /* isMeasured= */ round >= 50);
+            cluster.runFor(50);
+        }
+
+        assertLatency(cluster, 600);
+    }
+
+    @Test
     void envelopesBecomeFinalIfEveryProxyDropsThem() {
         ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
         runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
@@ -319,23 +334,24 @@ class ForwardingTest {
     }
 
     private void runLoad(ScriptedCluster cluster, int millis, List<Integer> validatorIndexes, boolean isMeasured) {
-        runLoad(cluster, millis, validatorIndexes, "x".repeat(850), isMeasured);
-    }
-
-    private void runLoad(
-            ScriptedCluster cluster, int millis, List<Integer> validatorIndexes, String payload, boolean isMeasured) {
+        String payload = "x".repeat(850);
         for (int step = 0; step < millis / STEP_MILLIS; step++) {
             for (int count = 0; count < INSTRUCTIONS_PER_STEP; count++) {
-                measuredCount += isMeasured ? 1 : 0;
-                cluster.getValidator(validatorIndexes.get((int) (nextSequence % validatorIndexes.size())))
-                        .submitEnvelopes(List.of(cluster.signInstructions(nextSequence++, payload)), micros -> {
-                            if (isMeasured) {
-                                latencyMillis.recordValue(micros / EventScheduler.MICROS_PER_MILLI);
-                            }
-                        });
+                int index = validatorIndexes.get((int) (nextSequence % validatorIndexes.size()));
+                submitInstruction(cluster, index, payload, isMeasured);
             }
             cluster.runFor(STEP_MILLIS);
         }
+    }
+
+    private void submitInstruction(ScriptedCluster cluster, int validatorIndex, String payload, boolean isMeasured) {
+        measuredCount += isMeasured ? 1 : 0;
+        cluster.getValidator(validatorIndex)
+                .submitEnvelopes(List.of(cluster.signInstructions(nextSequence++, payload)), micros -> {
+                    if (isMeasured) {
+                        latencyMillis.recordValue(micros / EventScheduler.MICROS_PER_MILLI);
+                    }
+                });
     }
 
     /** Every measured instruction has a certified entry, and its outcome came within maxMillis. */

@@ -38,7 +38,8 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [backlog-fetch](backlog-fetch.md) | Fetching many rounds from one peer | Current |
 | [withheld-shares](withheld-shares.md) | Rounds do not outrun a validator whose shares are needed | Current |
 | [slow-links](slow-links.md) | Telling a lost message from a queued one | Current |
-| [forwarding](forwarding.md) | A busy validator sends its excess to proxies | Current |
+| [forwarding](forwarding.md) | A busy validator sends its excess to proxies | Current; when it begins, its timeouts and its allowances are replaced by [forwarding-under-faults](forwarding-under-faults.md) |
+| [forwarding-under-faults](forwarding-under-faults.md) | Forwarding only on a full uplink, and what liars can do as proxies and senders | Current |
 | [pipelined-payloads](pipelined-payloads.md) | A payload leaves one round before its header, at the uplink's rate | Current |
 | [fork-alerts](fork-alerts.md) | Alerts with a threshold signature | An alert for every fork is replaced by [fork-onset](fork-onset.md) |
 | [fork-onset](fork-onset.md) | A quota of variants, and alerts on demand | Current |

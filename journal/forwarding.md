@@ -1,5 +1,7 @@
 # Forwarding
 
+[Forwarding under faults](forwarding-under-faults.md) replaces the condition for forwarding, the retry of whole lists, and the open point at the end.
+
 **Problem.** A validator sends each of its envelopes to every peer. On 64 hosts with release 0.3.0, the validator of a member with 40% of the standard load sent 175 MB/s, and the
 median one 6. One run each, as the p99 of single seconds: 436 to 682 ms without a cap, 467 to 941 on 1,000 Mbit/s, 744 to 1,218 on 500, and 1,613 to 3,635 on 300, where one window
 finalized only 32,000/s. The mean validator needs less than half of 300 Mbit/s.

@@ -100,8 +100,10 @@ final class UplinkBudget {
         forwarded.recordAmount(sizeBytes, nowMillis);
     }
 
+    /** The result reduces credit, so a delay at the recipients must not change it. */
     boolean isUplinkFull() {
-        return reports.isUplinkKnown() && offered.getRate() > computeUnitRate(OWN_FRACTION);
+        return reports.isUplinkKnown()
+                && computeOfferedUplinkRate() > OWN_FRACTION * (double) reports.getCapacityBytesPerSecond();
     }
 
     /** What the uplink would send without forwarding. */

@@ -88,6 +88,24 @@ class UplinkEstimateTest {
     }
 
     @Test
+    void stallDoesNotMakeTheUplinkFull() {
+        UplinkBudget budget = new UplinkBudget(reports, 1 << 20, 0);
+        for (long nowMillis = 100; nowMillis <= 3000; nowMillis += 100) {
+            long stallFactor = nowMillis < 1000 ? 1 : 4;
+            ForwardingAllowance report =
+                    new ForwardingAllowance(0, UPLINK_BYTES_PER_SECOND / stallFactor, stallFactor * DRAIN_MILLIS);
+            for (int peer = 0; peer < PEER_COUNT; peer++) {
+                reports.recordReport(peer, report, nowMillis);
+            }
+            reports.updateEstimate(nowMillis);
+            budget.startUnit(PEER_COUNT, UNIT_BYTES, nowMillis);
+            budget.recordOfferedBytes((int) (UNIT_BYTES / PEER_COUNT), 100, nowMillis);
+
+            assertThat(budget.isUplinkFull()).isFalse();
+        }
+    }
+
+    @Test
     void spreadOmitsTheDelayThatAllCopiesShare() {
         IntStream.range(0, PEER_COUNT)
                 .forEach(peer -> recordMeasurement(peer, 100 + DRAIN_MILLIS * (peer + 1) / PEER_COUNT, 200));

@@ -242,6 +242,7 @@ public final class Adversary {
             case SKIP_STAGING -> new SkipStagingBehavior(context);
             case DEMAND_STAGING -> new DemandStagingBehavior(context, fault, faultTimeSeconds);
             case FALSE_REPORTS -> new FalseReportsBehavior(context);
+            case SHORT_DEMANDS -> new ShortDemandsBehavior(context, fault, faultTimeSeconds);
             case SILENCE -> new SilenceBehavior(context);
             case FALSE_ACKNOWLEDGEMENTS -> new FalseAcknowledgementsBehavior(context);
             case SELECTIVE_ACKNOWLEDGEMENTS -> new SelectiveAcknowledgementsBehavior(context);

@@ -39,7 +39,8 @@ final class LyingFaults {
             FaultAction.FALSE_PAYLOAD_HINTS,
             FaultAction.SKIP_STAGING,
             FaultAction.DEMAND_STAGING,
-            FaultAction.FALSE_REPORTS);
+            FaultAction.FALSE_REPORTS,
+            FaultAction.SHORT_DEMANDS);
 
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 

@@ -14,7 +14,7 @@ import org.nauset.protocol.genesis.Genesis;
  * @param conflictingUnitCount fork, fork_bomb and staggered_fork: how many conflicting units the validator signs
  * @param lossPercent packet_loss: the probability that a packet is lost
  * @param delayMs slow_disk: added to each fsync; slow_service: the longest delay; staggered_fork: the time between
- *     two forkers; late_acknowledgements: the time between two releases
+ *     two forkers; late_acknowledgements: the time between two releases; short_demands: the duration of each
  * @param skewMs clock_skew: added to the wall clock
  * @param rollbackSeconds disk_rollback: the age of the restored backup at {@code atSeconds}
  * @param coreCount shared_cores: how many cores the validators have together; may be fractional

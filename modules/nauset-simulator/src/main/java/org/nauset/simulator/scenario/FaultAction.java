@@ -58,6 +58,7 @@ public enum FaultAction {
     SKIP_STAGING(Category.LYING),
     DEMAND_STAGING(Category.LYING),
     FALSE_REPORTS(Category.LYING),
+    SHORT_DEMANDS(Category.LYING),
     RECONFIGURE(Category.OPERATION);
 
     /** Only a LYING action makes a validator dishonest. */

@@ -34,7 +34,8 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [link-budget](link-budget.md) | A budget for linking unacknowledged units, which failed on hosts | Replaced by [ordinary-units](ordinary-units.md) |
 | [ordinary-units](ordinary-units.md) | Which units are heavy, and their pacer | Protocol version 4 only; its rule for suspected creators is narrowed by [pipelined-payloads](pipelined-payloads.md) |
 | [staged-payloads](staged-payloads.md) | Payloads that a quorum confirms before their units, on demand | Current |
-| [unit-relays](unit-relays.md) | Subscriptions for withheld units | Current |
+| [unit-relays](unit-relays.md) | Subscriptions for withheld units | Current; narrowed by [withholding-reports](withholding-reports.md) |
+| [withholding-reports](withholding-reports.md) | Creators that withhold from most validators are not linked | Current |
 | [backlog-fetch](backlog-fetch.md) | Fetching many rounds from one peer | Current |
 | [withheld-shares](withheld-shares.md) | Rounds do not outrun a validator whose shares are needed | Current |
 | [slow-links](slow-links.md) | Telling a lost message from a queued one | Current |
@@ -52,6 +53,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [conflicting-chains](conflicting-chains.md) | Stopping when the stored history differs from the certified one | Current |
 | [catch-up](catch-up.md) | When to decide blocks, and when to download them | Current; continued by [high-load-catch-up](high-load-catch-up.md) |
 | [high-load-catch-up](high-load-catch-up.md) | Rejoining near the capacity | Current |
+| [suspended-rounds](suspended-rounds.md) | A validator that is too slow for the rounds follows by blocks | Current |
 | [snapshot-leases](snapshot-leases.md) | Keeping a snapshot while a peer downloads it | Current |
 | [snapshot-sources](snapshot-sources.md) | Downloading a snapshot from several peers at once | Current |
 | [skipped-blocks](skipped-blocks.md) | No block is lost when a snapshot skips it | Current |

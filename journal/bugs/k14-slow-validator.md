@@ -61,3 +61,5 @@ block at a time. Hedging every overdue request as a whole failed `nothingIsReque
 
 **The onset.** Halving once per task delay took 6 s to drain a queue of 20 tasks, and a stop within that time paused ordering for up to 6.2 s. Halving every 150 ms gives
 3.2 to 4.9 s for a stop from 0.5 to 3 s after the onset, and under 3 s for later ones. That stays open: the tasks are queued before any of them is known to be slow.
+
+**Replaced in part.** Downloading beside the units when short of CPU is replaced by [suspended rounds](../suspended-rounds.md).

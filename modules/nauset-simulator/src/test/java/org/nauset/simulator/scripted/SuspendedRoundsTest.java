@@ -104,7 +104,8 @@ class SuspendedRoundsTest {
         ScriptedCluster cluster = new ScriptedCluster(script -> script.byzantineIndexes = List.of(3));
         ByzantinePeer liar = cluster.getByzantinePeer(3);
         int[] repairCount = {0};
-        liar.setResponder((peer, message) -> repairCount[0] += peer == 0 && message instanceof WithholdingReport ? 1 : 0);
+        liar.setResponder(
+                (peer, message) -> repairCount[0] += peer == 0 && message instanceof WithholdingReport ? 1 : 0);
 
         for (int count = 0; count < 100; count++) {
             liar.network.send(0, new PeerStatus(0, 0, 1, count % 2 * PeerStatus.SUSPENDED_ROUND, new BitSet()));

@@ -29,7 +29,8 @@ class InboxTest implements PeerInputHandler {
         Inbox inbox = new Inbox();
         for (int peerIndex = 0; peerIndex < 63; peerIndex++) {
             Inbox.LinkQueue queue = inbox.createQueue(peerIndex, () -> {});
-            List.of(notice, notice, reply).forEach(message -> queue.addMessage(verifier.verifyFrame(message.encode()), 50));
+            List.of(notice, notice, reply)
+                    .forEach(message -> queue.addMessage(verifier.verifyFrame(message.encode()), 50));
         }
 
         inbox.pollInputs(this, 1);

@@ -9,4 +9,4 @@ later block could settle. A wrong guess was that the budget of a 1 B/s uplink ke
 
 **Fix.** `endEpoch` drops the ancestry, without which nothing is taken.
 
-**Test.** Both seeds pass with the fix alone.
+**Test.** `ForwardingHandlerTest.unitThatBecomesDurableAfterTheEpochTakesNothing`. Both seeds pass with the fix alone.

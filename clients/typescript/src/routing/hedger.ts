@@ -1,17 +1,17 @@
-/** Further copies of the envelopes that only unproven links have: rule 12 of docs/flow-control.md. */
+/** Further copies of the envelopes that only unproven links have: rule 16 of docs/flow-control.md. */
 import type { Cluster } from "../cluster/cluster.js";
 import type { Envelope } from "../gateway/outbox.js";
 import type { RouteSelector } from "./route-selector.js";
 import type { Route } from "./route.js";
 import type { Copy, SentEnvelopes } from "./sent-envelopes.js";
-import type { TimeoutEstimator } from "./timeout-estimator.js";
+import { PROMISED_LATENCY_MILLIS, type TimeoutEstimator } from "./timeout-estimator.js";
 
 /** The age at which an envelope gets its second copy. */
 const FIRST_AGE_MILLIS = 750;
 /** A receipt or a proof cancels the later copies. */
 const STAGGER_MILLIS = 250;
-const MAX_COPY_COUNT = 4;
-export const PROMISED_LATENCY_MILLIS = 3_000;
+/** A copy that would be final later than this is not worth its load. */
+const MAX_LATENCY_MILLIS = 3_600;
 /** The copies of one scan share their requests. */
 const SCAN_INTERVAL_MILLIS = 50;
 
@@ -34,25 +34,36 @@ export class Hedger {
     private readonly timeouts: TimeoutEstimator,
   ) {}
 
-  /** @param routes those that may get a copy now */
-  assignCopies(routes: Route[], nowMillis: number, computeCredit: (route: Route) => number): Hedges {
+  /** @param silenceMillis how long instructions have been open without any receipt */
+  assignCopies(
+    readyRoutes: Route[],
+    nowMillis: number,
+    silenceMillis: number,
+    computeCredit: (route: Route) => number,
+  ): Hedges {
     const hedges: Hedges = { envelopesByRoute: new Map(), blockedCost: 0, blockedRoutes: new Set() };
-    if (
-      routes.length === 0 ||
-      (nowMillis < this.nextScanMillis && !routes.some((route) => route.hasGrant(nowMillis)))
-    ) {
+    const { reports } = this.selector;
+    const routes = readyRoutes.filter(
+      (route) => !this.selector.isFaulty(route, nowMillis) && !reports.isInactive(route),
+    );
+    const isScanDue = nowMillis >= this.nextScanMillis || routes.some((route) => route.hasGrant(nowMillis));
+    if (routes.length === 0 || !isScanDue || this.suspectsPause(nowMillis, silenceMillis)) {
       return hedges;
     }
     this.nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
-    const provenRoutes = new Set([...this.selector.routes].filter((route) => this.selector.isProven(route, nowMillis)));
-    const hasProvenRoute = routes.some((route) => provenRoutes.has(route));
+    const hasProvenRoute = routes.some((route) => this.selector.isProven(route, nowMillis));
     let credits: Map<Route, number> | undefined;
     for (const { envelope, startMillis, copies } of this.sentEnvelopes.listFlights(nowMillis - FIRST_AGE_MILLIS)) {
       if (
-        !needsCopy(copies, nowMillis - startMillis, provenRoutes, hasProvenRoute) ||
+        !this.needsCopy(copies, nowMillis - startMillis, hasProvenRoute, nowMillis) ||
         this.tryReserveSample(envelope, copies, nowMillis)
       ) {
         continue;
+      }
+      // A single copy on a proven link costs less than a poll.
+      if (!hasProvenRoute && !reports.confirmReports(nowMillis)) {
+        this.nextScanMillis = nowMillis;
+        break;
       }
       credits ??= new Map(this.shuffleRoutes(routes, nowMillis).map((route) => [route, computeCredit(route)]));
       const candidates = [...credits.keys()].filter((route) => copies.every((copy) => copy.route !== route));
@@ -68,6 +79,29 @@ export class Hedger {
       }
     }
     return hedges;
+  }
+
+  private suspectsPause(nowMillis: number, silenceMillis: number): boolean {
+    return (
+      silenceMillis >= PROMISED_LATENCY_MILLIS ||
+      nowMillis - this.timeouts.pauseEndMillis < PROMISED_LATENCY_MILLIS ||
+      this.selector.reports.isPaused(nowMillis - silenceMillis, nowMillis)
+    );
+  }
+
+  private needsCopy(copies: Copy[], ageMillis: number, hasProvenRoute: boolean, nowMillis: number): boolean {
+    const { selector } = this;
+    const { reports } = selector;
+    const holders = copies.filter((copy) => !copy.isLost).map((copy) => copy.route);
+    if (
+      ageMillis + this.timeouts.latencyMillis > MAX_LATENCY_MILLIS ||
+      holders.some((route) => selector.isProven(route, nowMillis) || reports.isHonest(route, nowMillis))
+    ) {
+      return false;
+    }
+    const scheduledCount = 2 + Math.floor((ageMillis - FIRST_AGE_MILLIS) / STAGGER_MILLIS);
+    const activeCount = holders.filter((route) => !reports.isInactive(route)).length;
+    return activeCount < Math.min(scheduledCount, reports.computeCopyCount(nowMillis)) + (hasProvenRoute ? 1 : 0);
   }
 
   /** Until copies can be judged, one envelope at a time keeps its only copy for a whole timeout. */
@@ -91,14 +125,4 @@ export class Hedger {
       this.selector.isAvoided(route, nowMillis) ? 2 : this.selector.isProven(route, nowMillis) ? 0 : 1;
     return shuffled.sort((left, right) => computeRank(left) - computeRank(right));
   }
-}
-
-function needsCopy(copies: Copy[], ageMillis: number, provenRoutes: Set<Route>, hasProvenRoute: boolean): boolean {
-  const heldCopies = copies.filter((copy) => !copy.isLost);
-  const dueCount = Math.min(MAX_COPY_COUNT, 2 + Math.floor((ageMillis - FIRST_AGE_MILLIS) / STAGGER_MILLIS));
-  return (
-    ageMillis < PROMISED_LATENCY_MILLIS &&
-    heldCopies.length < dueCount + (hasProvenRoute ? 1 : 0) &&
-    !heldCopies.some((copy) => provenRoutes.has(copy.route))
-  );
 }

@@ -1,15 +1,16 @@
-/** The order in which routes are used, and their replacement: rules 8, 9 and 11 of docs/flow-control.md. */
+/** The order in which routes are used, and their replacement: rules 8, 9, 11 and 15 of docs/flow-control.md. */
 import type { Cluster } from "../cluster/cluster.js";
 import type { LinkPool } from "../cluster/link-pool.js";
 import { computeFaultBound } from "../wire/epoch.js";
+import { ActivityReports } from "./activity-reports.js";
 import type { Route } from "./route.js";
-import type { TimeoutEstimator } from "./timeout-estimator.js";
+import { PROMISED_LATENCY_MILLIS, type TimeoutEstimator } from "./timeout-estimator.js";
 
 const WARM_LINK_COUNT = 7;
 const MIN_AVOIDANCE_MILLIS = 12_000;
 /** The avoidance doubles, because each return to a censor costs a timeout. */
 const MAX_AVOIDANCE_MILLIS = 300_000;
-const STATUS_INTERVAL_MILLIS = 5_000;
+const PROBE_INTERVAL_MILLIS = 5_000;
 const MIN_REPLACEMENT_INTERVAL_MILLIS = 2_000;
 /** The interval grows, because a pause of the cluster makes all gateways replace links at once. */
 const MAX_REPLACEMENT_INTERVAL_MILLIS = 16_000;
@@ -51,6 +52,7 @@ interface Proof {
 
 export class RouteSelector {
   readonly routes = new Set<Route>();
+  readonly reports: ActivityReports;
   private primary: Route | undefined;
   /** By validator index, so that a liar gains nothing from a new connection. */
   private readonly faults = new Map<number, Fault>();
@@ -65,7 +67,9 @@ export class RouteSelector {
     private readonly cluster: Cluster,
     private readonly pool: LinkPool,
     private readonly timeouts: TimeoutEstimator,
-  ) {}
+  ) {
+    this.reports = new ActivityReports(cluster, this.routes);
+  }
 
   addRoute(route: Route): void {
     const isFirst = this.deliveredSentMillis === -Infinity && route.link.validatorIndex === this.cluster.homeIndex;
@@ -80,7 +84,12 @@ export class RouteSelector {
 
   /** Home, the primary, and the others by distance. Then the avoided routes, by the time when they were last late. */
   listReadyRoutes(nowMillis: number): Route[] {
-    const getLateMillis = (route: Route) => (this.isAvoided(route, nowMillis) ? route.lateMillis : -Infinity);
+    const getLateMillis = (route: Route) =>
+      this.reports.isInactive(route)
+        ? Number.MAX_VALUE
+        : this.isAvoided(route, nowMillis)
+          ? route.lateMillis
+          : -Infinity;
     const getDistance = (route: Route) =>
       route.isLagging(nowMillis)
         ? Number.MAX_VALUE
@@ -90,7 +99,7 @@ export class RouteSelector {
             ? -1
             : route.roundTripMillis;
     return [...this.routes]
-      .filter((route) => route.isReady(nowMillis))
+      .filter((route) => route.isReady(nowMillis, route === this.primary))
       .sort((left, right) => getLateMillis(left) - getLateMillis(right) || getDistance(left) - getDistance(right));
   }
 
@@ -103,7 +112,8 @@ export class RouteSelector {
         : TRIAL_COST;
     const { validatorIndex } = route.link;
     const hasDelivered =
-      this.hasDelivered.get(validatorIndex) ?? (validatorIndex === this.cluster.homeIndex || undefined);
+      this.reports.isHonest(route, this.cluster.clock.getMillis()) ||
+      (this.hasDelivered.get(validatorIndex) ?? (validatorIndex === this.cluster.homeIndex || undefined));
     const maxCost = MAX_IN_FLIGHT_UNITS * this.cluster.committee.parameters.max_unit_bytes;
     return (
       (hasDelivered === undefined ? Math.min(trialCost, maxCost) : hasDelivered ? maxCost : 1) - route.inFlightCost
@@ -115,7 +125,7 @@ export class RouteSelector {
   }
 
   isAvoided(route: Route, nowMillis: number): boolean {
-    return route.lateCopyCount > 0 || this.findFault(route, nowMillis) !== undefined;
+    return route.lateCopyCount > 0 || this.reports.isInactive(route) || this.findFault(route, nowMillis) !== undefined;
   }
 
   /** It has dropped a copy, and no delay of the cluster explains that. */
@@ -127,6 +137,7 @@ export class RouteSelector {
     const { sentMillis, receiptMillis, minSentMillis } = this.proofs.get(route)!;
     return (
       sentMillis >= minSentMillis &&
+      !this.reports.isInactive(route) &&
       this.findFault(route, nowMillis) === undefined &&
       (route === this.primary || nowMillis - receiptMillis < 2 * this.timeouts.computeTimeoutMillis())
     );
@@ -158,6 +169,15 @@ export class RouteSelector {
     const isUsable = filters.find((filter) => [...this.routes].some((route) => !route.isUnavailable && filter(route)));
     const mayTry = (route: Route) => waitMillis >= TRIAL_WAIT_MILLIS && this.isTrialDue(route, nowMillis);
     return isUsable === undefined ? readyRoutes : readyRoutes.filter((route) => isUsable(route) || mayTry(route));
+  }
+
+  /** Decides whether a copy of ageMillis, which exceeds the timeout, is late. The reports may be wrong, so they only lengthen that. */
+  confirmTimeout(route: Route, ageMillis: number, nowMillis: number): boolean {
+    return (
+      this.reports.pollRoutes(nowMillis) &&
+      (!this.reports.isHonest(route, nowMillis) ||
+        ageMillis >= Math.max(2 * this.timeouts.computeTimeoutMillis(), PROMISED_LATENCY_MILLIS))
+    );
   }
 
   /** @param sentMillis when the late copy was sent */
@@ -207,9 +227,9 @@ export class RouteSelector {
 
   /** Neighbors fail together, and a new epoch may have replaced them. */
   checkRoutes(): void {
+    this.reports.pollRoutes(this.cluster.clock.getMillis());
     for (const route of this.routes) {
-      route.requestStatus(STATUS_INTERVAL_MILLIS);
-      this.pool.probeLink(route.link, STATUS_INTERVAL_MILLIS);
+      this.pool.probeLink(route.link, PROBE_INTERVAL_MILLIS);
     }
   }
 
@@ -238,7 +258,7 @@ export class RouteSelector {
     }
     this.hasDelivered.set(validatorIndex, true);
     const primary =
-      this.primary !== undefined && this.routes.has(this.primary) && this.primary.isReady(nowMillis)
+      this.primary !== undefined && this.routes.has(this.primary) && this.primary.isReady(nowMillis, true)
         ? this.primary
         : undefined;
     if (

@@ -23,6 +23,7 @@ export type Supply = (typeof SUPPLIES)[number];
 export interface RouteListener {
   /** Its status or credit has changed. */
   handleChange(): void;
+  handleActivityReport(route: Route, activeValidators: Buffer): void;
   /** Without firstSequence, the stream has failed, and any of its envelopes may be lost. */
   handleRefusal(route: Route, firstSequence?: bigint, instructionCount?: number): void;
 }
@@ -92,6 +93,9 @@ export class Route {
         return;
       }
       this.roundTripMillis = nowMillis - startMillis;
+      if (status.activeValidators !== undefined) {
+        this.listener.handleActivityReport(this, status.activeValidators);
+      }
       this.hasStatus = true;
       if (this.stream === undefined) {
         this.limit = Number(status.initialCredit ?? Infinity);
@@ -102,8 +106,11 @@ export class Route {
     });
   }
 
-  isReady(nowMillis: number): boolean {
-    return this.hasStatus && !this.isUnavailable && !this.isAwaitingStatus && nowMillis >= this.pauseEndMillis;
+  /** @param isTrusted an open status call does not count */
+  isReady(nowMillis: number, isTrusted: boolean): boolean {
+    return (
+      this.hasStatus && !this.isUnavailable && (isTrusted || !this.isAwaitingStatus) && nowMillis >= this.pauseEndMillis
+    );
   }
 
   hasStandingCredit(): boolean {

@@ -109,6 +109,10 @@ export class Router implements RouteListener {
     this.scheduleRound(0);
   }
 
+  handleActivityReport(route: Route, activeValidators: Buffer): void {
+    this.selector.reports.recordReport(route, activeValidators, this.cluster.clock.getMillis());
+  }
+
   handleRefusal(route: Route, firstSequence?: bigint, instructionCount?: number): void {
     const nowMillis = this.cluster.clock.getMillis();
     const sentMillis = this.sentEnvelopes.markRefused(route, firstSequence, instructionCount);
@@ -183,7 +187,9 @@ export class Router implements RouteListener {
     this.timer = undefined;
     const nowMillis = this.cluster.clock.getMillis();
     this.sentEnvelopes
-      .markLate(nowMillis, this.timeouts.computeTimeoutMillis())
+      .markLate(nowMillis, this.timeouts.computeTimeoutMillis(), (route, ageMillis) =>
+        this.selector.confirmTimeout(route, ageMillis, nowMillis),
+      )
       .forEach((sentMillis, route) => this.selector.markLate(route, nowMillis, sentMillis));
     this.admission.refuseOverdue(nowMillis, this.load.isOverloaded(nowMillis), this.sender.batchMillis, () =>
       this.pool.getLastError(),
@@ -192,13 +198,18 @@ export class Router implements RouteListener {
     this.sender.sendEnvelopes(readyRoutes, nowMillis, nowMillis - (this.stalledSinceMillis ?? nowMillis));
     const watchedLinks = this.receiptStreams.listLinks();
     const hasStream = [...this.selector.routes].some(
-      (route) => watchedLinks.includes(route.link) && !route.isUnavailable && !route.isLagging(nowMillis),
+      (route) =>
+        watchedLinks.includes(route.link) &&
+        !route.isUnavailable &&
+        !this.selector.reports.isInactive(route) &&
+        !route.isLagging(nowMillis),
     );
     if (!hasStream && readyRoutes[0] !== undefined) {
       this.receiptStreams.watchLink(readyRoutes[0].link);
     }
     if (this.admission.getWaitingCount() + this.client.describeAccepted().count > 0) {
       this.checkStall(readyRoutes, nowMillis);
+      this.selector.reports.checkHome(nowMillis);
       const untilRequestMillis = this.sender.nextRequestMillis - nowMillis;
       this.scheduleRound(untilRequestMillis > 0 ? Math.min(untilRequestMillis, TICK_MILLIS) : TICK_MILLIS);
     } else {

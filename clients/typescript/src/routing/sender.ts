@@ -2,7 +2,7 @@
 import type { Cluster } from "../cluster/cluster.js";
 import type { AdmissionQueue } from "../gateway/admission-queue.js";
 import type { Envelope, Outbox } from "../gateway/outbox.js";
-import { Hedger, type Hedges, PROMISED_LATENCY_MILLIS } from "./hedger.js";
+import { Hedger, type Hedges } from "./hedger.js";
 import type { LoadMonitor } from "./load-monitor.js";
 import type { ReceiptStreams } from "./receipt-streams.js";
 import type { RouteSelector } from "./route-selector.js";
@@ -74,11 +74,10 @@ export class Sender {
     }
     const mayRequest = nowMillis >= this.nextRequestMillis;
     let hasSent = false;
-    // After that silence, several links have had each envelope, so the cluster has probably paused.
-    const mayHedge = !this.load.isOverloaded(nowMillis) && silenceMillis < PROMISED_LATENCY_MILLIS;
     const hedges = this.hedger.assignCopies(
-      mayHedge ? readyRoutes.filter((route) => !this.selector.isFaulty(route, nowMillis)) : [],
+      this.load.isOverloaded(nowMillis) ? [] : readyRoutes,
       nowMillis,
+      silenceMillis,
       (route) => this.computeUsableCredit(route, nowMillis),
     );
     for (const route of new Set([...routes, ...hedges.envelopesByRoute.keys()])) {

@@ -64,12 +64,17 @@ export class SentEnvelopes {
   }
 
   /** Returns the routes of the copies that have become late, each with the time when the first of them was sent. */
-  markLate(nowMillis: number, timeoutMillis: number): Map<Route, number> {
+  markLate(
+    nowMillis: number,
+    timeoutMillis: number,
+    confirmTimeout: (route: Route, ageMillis: number) => boolean,
+  ): Map<Route, number> {
     const sentMillisByRoute = new Map<Route, number>();
     for (const { envelope, copies } of this.listFlights(nowMillis - timeoutMillis)) {
       for (const copy of copies) {
         const { route, sentMillis, lastSentMillis, isInFlight } = copy;
-        if (isInFlight && nowMillis - lastSentMillis >= timeoutMillis + route.roundTripMillis) {
+        const ageMillis = nowMillis - lastSentMillis;
+        if (isInFlight && ageMillis >= timeoutMillis + route.roundTripMillis && confirmTimeout(route, ageMillis)) {
           sentMillisByRoute.set(route, Math.min(sentMillisByRoute.get(route) ?? Infinity, sentMillis));
           this.endFlight(envelope, copy, { isLate: true });
         }

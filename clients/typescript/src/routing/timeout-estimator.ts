@@ -1,7 +1,8 @@
-/** The time after which a copy is late, and which copy a block has included: rules 10 and 13 of docs/flow-control.md. */
+/** The time after which a copy is late, and which copy a block has included: rules 10 and 15 of docs/flow-control.md. */
 import type { BlockHeader } from "../wire/checkpoint.js";
 import type { Copy } from "./sent-envelopes.js";
 
+export const PROMISED_LATENCY_MILLIS = 3_000;
 const SAMPLE_WEIGHT = 1 / 8;
 const OFFSET_WEIGHT = 1 / 4;
 const WITNESS_COUNT = 3;
@@ -19,7 +20,9 @@ export interface Verdict {
 }
 
 export class TimeoutEstimator {
-  private latencyMillis = 1_100;
+  latencyMillis = 1_100;
+  /** When the first receipt after the last pause arrived. */
+  pauseEndMillis = -Infinity;
   private sampleCount = 0;
   /** The last latency of each of the validators that have had a first copy most recently. */
   private witnesses: { validatorIndex: number; latencyMillis: number }[] = [];
@@ -27,7 +30,6 @@ export class TimeoutEstimator {
   /** The mean of a block's timestamp minus the time when an included copy was sent. */
   private clockOffsetMillis: number | undefined;
   private previous: { header: BlockHeader; receiptMillis: number } | undefined;
-  private pauseEndMillis = -Infinity;
 
   /** @param getShortage returns what lengthens the timeout at present */
   constructor(private readonly getShortage: () => { isOverloaded: boolean; batchMillis: number }) {}

@@ -15,6 +15,7 @@ export interface GatewayStatus {
   isRevoked: boolean;
   finalSequences: Buffer;
   initialCredit?: string;
+  activeValidators?: Buffer;
 }
 
 export interface ValidatorStatus {

@@ -20,6 +20,8 @@ export class FakeCluster {
   readonly environment: Environment;
   /** No block is made. */
   isPaused = false;
+  /** False for validators of release 0.4.0. */
+  reportsActivity = true;
   maxBlockEntries = Infinity;
   /** Each block costs real time for its signature. */
   idleBlockIntervalMillis = 4_000;
@@ -56,7 +58,7 @@ export class FakeCluster {
 
   /** Its address is validator-INDEX.invalid:1. */
   addValidator(): void {
-    this.validators.push(new FakeValidator(this.ledger, this.clock));
+    this.validators.push(new FakeValidator(this.ledger, this.clock, () => this.reportActivity()));
   }
 
   addBlock(): void {
@@ -116,6 +118,12 @@ export class FakeCluster {
     return this.closeAfterTest(
       InboxReader.open(this.ledger.genesis, this.readerCredentials, keyring, fromOrdinal, { environment }),
     );
+  }
+
+  private reportActivity(): Buffer | undefined {
+    const report = Buffer.alloc(Math.ceil(this.validators.length / 8));
+    this.validators.forEach((validator, index) => (report[index >> 3]! |= Number(validator.isActive()) << (index % 8)));
+    return !this.reportsActivity ? undefined : this.isPaused ? Buffer.alloc(0) : report;
   }
 
   private closeAfterTest<Client extends { close(): void }>(client: Client): Client {

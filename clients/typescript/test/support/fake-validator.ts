@@ -22,6 +22,8 @@ export interface Faults {
   isFrozen?: boolean;
   /** Accepts envelopes, and orders none. */
   isCensoring?: boolean;
+  /** Creates no units, so its peers report it as inactive. */
+  isSilent?: boolean;
   /** Knows no later block. */
   maxHeight?: number;
   /** Retention has deleted the gateway's earlier receipts. */
@@ -53,16 +55,25 @@ export class FakeValidator {
   readonly connections = new Set<AbortController>();
   connectionAttemptCount = 0;
   readonly credit: FakeCredit;
+  private faultMillis = -Infinity;
   private readonly deadConnections = new WeakSet<AbortController>();
 
   constructor(
     private readonly ledger: FakeLedger,
     private readonly clock: VirtualClock,
+    private readonly reportActivity: () => Buffer | undefined,
   ) {
     this.credit = new FakeCredit(clock);
   }
 
+  /** Peers notice a fault after three rounds. */
+  isActive(): boolean {
+    const { isDown, isFrozen, isSilent } = this.faults;
+    return !(isDown || isFrozen || isSilent) || this.clock.getMillis() - this.faultMillis < 400;
+  }
+
   setFaults(faults: Faults): void {
+    this.faultMillis = this.clock.getMillis();
     this.faults = faults;
     if (faults.isDown) {
       this.queuedContents.length = 0;
@@ -210,6 +221,7 @@ export class FakeValidator {
       isRevoked,
       finalSequences,
       initialCredit: this.credit.getInitialCredit(),
+      activeValidators: this.reportActivity(),
     };
   }
 

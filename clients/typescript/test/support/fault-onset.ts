@@ -28,6 +28,7 @@ export interface OnsetScenario {
   onsetLatencyMillis: number;
   /** The share of that time that follows the block's timestamp. */
   decisionShare: number;
+  reportsActivity: boolean;
   /** The 10 s windows to measure. */
   windowCount: number;
 }
@@ -40,6 +41,7 @@ export const STANDARD_SCENARIO: OnsetScenario = {
   onsetLatencyMillis: 1_400,
   // As measured on 64 hosts with staged payloads.
   decisionShare: 0.6,
+  reportsActivity: true,
   windowCount: 3,
 };
 
@@ -67,6 +69,7 @@ async function runGateway(scenario: OnsetScenario, gatewayIndex: number): Promis
   const cluster = new FakeCluster({ after() {} }, VALIDATOR_COUNT, gatewayIndex, {}, BLOCK_INTERVAL_MILLIS);
   const { clock, environment, validators } = cluster;
   cluster.ledger.hasSignatures = false;
+  cluster.reportsActivity = scenario.reportsActivity;
   cluster.idleBlockIntervalMillis = 0;
   const onsetMillis = IDLE_MILLIS + WARM_UP_MILLIS;
   for (const [index, validator] of validators.entries()) {

@@ -26,3 +26,21 @@ for (const [onsetLatencyMillis, windowCount, maxDuplicatePercent] of [
     assert.ok(windows.at(-1)!.duplicatePercent <= maxDuplicatePercent, JSON.stringify(windows));
   });
 }
+
+for (const faults of [{ isDown: true }, { isFrozen: true }, { isCensoring: true, isSilent: true }]) {
+  test(`hardly duplicates an envelope while only a quorum is active, with faults=${Object.keys(faults)}`, async () => {
+    const { onset, windows } = await measureOnset({ ...STANDARD_SCENARIO, gatewayCount: 12, windowCount: 1, faults });
+    assert.ok(onset.duplicatePercent <= 20 && windows[0]!.p99Millis <= 3_000, JSON.stringify([onset, windows]));
+  });
+}
+
+test("leaves a censor that reports a pause, or itself as one of only a quorum", async () => {
+  for (const activeValidators of [Buffer.alloc(0), Buffer.from("ffffffffff070000", "hex")]) {
+    const faults = {
+      isCensoring: true,
+      alterReply: (_name: string, reply: object) => [{ ...reply, activeValidators }],
+    };
+    const { windows } = await measureOnset({ ...STANDARD_SCENARIO, gatewayCount: 12, windowCount: 1, faults });
+    assert.ok(windows[0]!.p99Millis <= 3_000, JSON.stringify(windows));
+  }
+});

@@ -173,6 +173,7 @@ These record results, and decide nothing that a later entry could replace. The r
 
 | Entry | Subject |
 |---|---|
+| [host-runs-0.5.0](host-runs-0.5.0.md) | Release 0.5.0 on 64 hosts: every run, its causes, and what stands in the way |
 | [host-runs-0.4.0](host-runs-0.4.0.md) | Release 0.4.0 on 64 hosts |
 | [where-the-time-goes](where-the-time-goes.md) | Release 0.4.0 on 64 hosts: its phases, its limit, and five causes of late receipts |
 | [separate-payloads](separate-payloads.md) | The cost of availability certificates on 64 hosts, and silent censors |

@@ -14,7 +14,7 @@ The smallest cluster for them has 64 four-core validators and 12 eight-core load
 
 ## Answers
 
-1. **About 0.4 cores and 140 ms,** beyond the 200 ms of separation itself. That is above the limit, so version 5 uses votes, which need no signature.
+1. **About 0.4 cores and 140 ms,** beyond the 200 ms of separation itself. That is above the limit, so version 5 uses [votes](staged-payloads.md), which need no signature.
 2. **Yes, but it misses 3 s.** The worst window fell from 30.4 s to 6.6 s. What remains is release 0.4.0's forwarding to liars.
 3. **Separation makes that case worse:** 3.6 s in 0.4.0, 5.1 s with separate payloads, and 6.5 s with certificates. The miss is in the first seconds, while gateways look for an honest validator.
 

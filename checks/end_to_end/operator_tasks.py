@@ -108,7 +108,7 @@ def activate_protocol_version(consortium: Consortium, generator: random.Random) 
             consortium.restart_service(consortium.services[name])
 
     upgrade_gateway("gateway-postgresql-b")
-    approve_change(consortium, "--protocol-version 4")
+    approve_change(consortium, "--protocol-version 5")
     upgrade_gateway("gateway-sqlite")
     consortium.wait_until("the new standby is active", consortium.services["gateway-postgresql-b"].is_ready)
     upgrade_gateway("gateway-postgresql-a")

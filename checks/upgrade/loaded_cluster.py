@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from http_payer import HttpPayer, send_request
-from releases import CURRENT, TIMEOUT_SECONDS, Program, check_contains, check_equal, run_nauset
+from releases import ACTIVATION, CURRENT, TIMEOUT_SECONDS, Program, check_contains, check_equal, run_nauset
 
 # While one of four validators is down, ordering needs each of the others.
 VALIDATOR_COUNT = 4
@@ -48,6 +48,13 @@ class Cluster:
         validator = self.validators.pop(index)
         validator.process.terminate()
         self.wait_for_exit(validator, 128 + signal.SIGTERM)
+
+    def kill_validators(self, indexes: Iterable[int]) -> None:
+        validators = [self.validators.pop(index) for index in indexes]
+        for validator in validators:
+            validator.process.kill()
+        for validator in validators:
+            self.wait_for_exit(validator, None)
 
     def restart_validator(self, index: int, release: str, *deleted_directories: str) -> None:
         print(f"restarting validator_index={index} release={release} deleted_directories={deleted_directories}", flush=True)
@@ -96,12 +103,22 @@ class Cluster:
 
     def approve_change(self, options: str, release: str = CURRENT) -> str:
         """A quorum of members approves. Returns what the last approval prints."""
-        self.epoch += 1
-        file_name = f"proposal-{self.epoch}"
-        self.run_command(f"reconfigure propose --config members/0/member.toml --output {file_name} {options}", release=release)
+        self.propose_change(options, release)
         quorum_size = len(self.validators) - (len(self.validators) - 1) // 3
-        commands = [f"reconfigure approve --config members/{index}/member.toml {file_name}" for index in range(quorum_size)]
-        return [self.run_command(command, release=release) for command in commands][-1]
+        return [self.approve_proposal(index, release) for index in range(quorum_size)][-1]
+
+    def propose_change(self, options: str, release: str = CURRENT) -> None:
+        self.epoch += 1
+        command = f"reconfigure propose --config members/0/member.toml --output proposal-{self.epoch} {options}"
+        self.run_command(command, release=release)
+
+    def approve_proposal(self, index: int, release: str = CURRENT) -> str:
+        command = f"reconfigure approve --config members/{index}/member.toml proposal-{self.epoch}"
+        return self.run_command(command, release=release)
+
+    def check_activation_is_refused(self, outdated_index: int) -> None:
+        command = f"reconfigure propose --config members/0/member.toml --output unused {ACTIVATION}"
+        self.run_command(command, f"validators of [member-{outdated_index}] lack")
 
     def wait_for_epoch(self) -> None:
         for index in self.validators:

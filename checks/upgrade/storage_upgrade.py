@@ -1,14 +1,16 @@
-"""Upgrades the validators, archives and journals of the latest release under load, with a crash and with pending payments."""
+"""Upgrades the validators, archives and journals of the latest release under load, with a crash and with pending payments,
+and activates the newest protocol version beside its clients."""
 
 import itertools
 import json
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 from http_gateway import HttpGateway, start_database
 from loaded_cluster import DATABASE_PORT_OFFSET, GATEWAY_COUNT, VALIDATOR_COUNT, Cluster
-from releases import CURRENT, LATEST, check_equal, run_nauset
+from releases import ACTIVATION, CURRENT, LATEST, PROTOCOL_VERSIONS, check_equal, run_nauset
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "archive"))
 
@@ -71,14 +73,12 @@ def upgrade_validators(cluster: Cluster) -> None:
     cluster.restart_validator(0, LATEST)
     cluster.restart_validator(0, CURRENT)
     cluster.restart_validator(2, CURRENT, "data")
+    cluster.check_activation_is_refused(3)
 
 
 def upgrade_gateways_in_an_outage(cluster: Cluster, gateways: list[HttpGateway]) -> None:
     """The new instances find pending payments, and the last validator an unsealed log of the latest release."""
-    for index in (2, 3):
-        validator = cluster.validators.pop(index)
-        validator.process.kill()
-        cluster.wait_for_exit(validator, None)
+    cluster.kill_validators([2, 3])
     cluster.wait_until(
         "every thread has a pending payment", lambda: all(gateway.is_every_payer_waiting() for gateway in gateways)
     )
@@ -91,6 +91,63 @@ def upgrade_gateways_in_an_outage(cluster: Cluster, gateways: list[HttpGateway])
         gateway.wait_for_receipts()
     cluster.start_validator(2, CURRENT)
     cluster.wait_until_ready(2)
+
+
+def activate_version(cluster: Cluster) -> None:
+    """Validator 3 is down, with data that the latest release has written last. The others crash twice."""
+    running_indexes = range(3)
+
+    def crash_validators() -> None:
+        cluster.kill_validators(running_indexes)
+        for index in running_indexes:
+            cluster.start_validator(index, CURRENT)
+        for index in running_indexes:
+            cluster.wait_until_ready(index)
+
+    cluster.restart_validator(3, LATEST)
+    cluster.stop_validator(3)
+    cluster.propose_change(ACTIVATION)
+    for index in running_indexes[:-1]:
+        cluster.approve_proposal(index)
+    crash_validators()
+    for index in running_indexes:
+        check_equal("clients count as outdated", "Warning: clients" in cluster.approve_proposal(index), False)
+    # This crash falls before, into or soon after the boundary.
+    crash_validators()
+    if read_change_status(CURRENT)["epoch"] < cluster.epoch:
+        for index in running_indexes:
+            cluster.approve_proposal(index)
+    cluster.wait_for_epoch()
+    cluster.wait_for_receipts()
+    for release in (LATEST, CURRENT):
+        check_equal("protocol_version", read_change_status(release)["protocol_version"], PROTOCOL_VERSIONS[CURRENT])
+
+
+def read_change_status(release: str) -> dict[str, Any]:
+    status: dict[str, Any] = json.loads(run_nauset(release, "reconfigure status --config reader.toml"))
+    return status
+
+
+def check_outdated_validators_stop(cluster: Cluster) -> None:
+    """One has missed the activation, and one has voted after it. Both continue with the current release."""
+    for index in (3, 1):
+        if index in cluster.validators:
+            cluster.stop_validator(index)
+        cluster.run_command(f"validator run --config validators/{index}/validator.toml", "upgrade this validator", LATEST)
+        cluster.start_validator(index, CURRENT)
+        cluster.wait_until_ready(index)
+    cluster.wait_for_epoch()
+
+
+def restart_outdated_clients(cluster: Cluster, gateway: HttpGateway) -> None:
+    """They have run through the activation, and now start in its epoch."""
+    gateway.wait_for_receipts()
+    gateway.stop_instance(gateway.previous_instance)
+    gateway.previous_instance = gateway.start_instance(LATEST)
+    gateway.wait_for_receipts()
+    cluster.finish_gateway(0)
+    cluster.start_gateway(0, LATEST)
+    cluster.wait_for_receipts()
 
 
 def check_stored_orders(cluster: Cluster, entry_count: int) -> None:
@@ -109,13 +166,19 @@ def run_storage_upgrade(cluster: Cluster) -> None:
         HttpGateway(cluster, LATEST, "sqlite", 0),
         HttpGateway(cluster, LATEST, "postgresql", 1, f"--journal-url {start_database(cluster)}"),
     ]
+    outdated_gateway = HttpGateway(cluster, LATEST, "outdated", 2)
     cluster.start_clients(LATEST)
     release_further_file(cluster, LATEST)
     upgrade_validators(cluster)
     upgrade_gateways_in_an_outage(cluster, gateways)
+    activate_version(cluster)
+    check_outdated_validators_stop(cluster)
+    restart_outdated_clients(cluster, outdated_gateway)
     release_further_file(cluster, CURRENT)
     cluster.finish_clients()
     entry_count = len(cluster.check_order())
+    cluster.wait_for_output(cluster.readers.values(), entry_count)
+    check_equal("entries", cluster.readers[LATEST].read_records(), cluster.readers[CURRENT].read_records())
     cluster.verify_receipts(LATEST, list(cluster.receipts.values()))
     cluster.check_validators([LATEST, CURRENT])
     cluster.stop_validators()

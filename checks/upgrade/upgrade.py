@@ -14,6 +14,7 @@ from pathlib import Path
 from http_gateway import HttpGateway, start_database
 from loaded_cluster import GATEWAY_COUNT, VALIDATOR_COUNT, Cluster
 from releases import (
+    ACTIVATION,
     COMMITS,
     CURRENT,
     LATEST,
@@ -89,8 +90,7 @@ def upgrade_validators_with_failures(cluster: Cluster) -> None:
     cluster.restart_validator(1, CURRENT)
     cluster.restart_validator(2, CURRENT)
     cluster.restart_validator(3, PREVIOUS, "data")
-    proposal = "reconfigure propose --config members/0/member.toml --output unused --protocol-version 4"
-    cluster.run_command(proposal, "validators of [member-3] lack")
+    cluster.check_activation_is_refused(3)
     cluster.restart_validator(3, CURRENT)
     cluster.wait_for_receipts()
     cluster.check_validators([PREVIOUS, CURRENT])
@@ -126,7 +126,7 @@ def activate_version(cluster: Cluster, restarted_gateways: list[HttpGateway], st
         gateway.wait_for_receipts()
 
     start_seconds = time.monotonic()
-    check_contains("approval", cluster.approve_change("--protocol-version 4"), "Warning: clients of [member-0, member-1")
+    check_contains("approval", cluster.approve_change(ACTIVATION), "Warning: clients of [member-0, member-1")
     cluster.wait_for_epoch()
     # Each waits 3 s for its pending payments, which must not prolong another's pause.
     for gateway in gateways:

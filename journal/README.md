@@ -22,6 +22,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [cryptography](cryptography.md) | The choice and the cost of each primitive | Current |
 | [ledger-version-4](ledger-version-4.md) | Sessions, inboxes and the key directory in the replicated state | Current |
 | [version-4-formats](version-4-formats.md) | The encodings of protocol version 4 | Current |
+| [version-5](version-5.md) | What protocol version 5 changes besides staging, and its activation beside release 0.4.0 | Current |
 | [supported-versions](supported-versions.md) | Which protocol versions a release runs | Current |
 
 ## Floods, withholding and forks

@@ -28,3 +28,6 @@ This was examined by reading, and not built. A verifier can reject the old certi
 | That generation, relayed by other validators | It would work, since an endorsement proves itself. But each new client would have to ask f + 1 validators before its first payload, in both libraries and for peers, and the lock-out remains |
 
 So a fix without clocks or a protocol version is possible in principle, by the last row, and the bug is open. `EpochAccessTest.rejectsACertificateThatARotationHasReplaced` is expected to fail.
+
+**Later: protocol version 5 does not help.** A record in the order would reach validators, but a client learns keys only from epoch proofs, whose encoding clients of 0.4.0 must still parse. An epoch change
+that replaces the validator key already has that effect. The last row needs no protocol version, only new messages.

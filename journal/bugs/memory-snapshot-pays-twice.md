@@ -1,4 +1,4 @@
-# A gateway that resumes from a memory snapshot can pay a key twice (open)
+# A gateway that resumes from a memory snapshot can pay a key twice (fixed in protocol version 5, except after pruning)
 
 **Found by** a review of the documented limits.
 
@@ -18,3 +18,41 @@ the original's envelope until the copy has signed, so no query distinguishes the
 A PostgreSQL journal outside the snapshot excludes the case, because the copy's next commit finds another generation.
 
 **Test.** `GatewayStateMachineTest.resumedSnapshotWhoseClocksContinueSignsNoPaidKeyUnderAnOpenNumber` is expected to fail.
+
+## Later: checked sessions
+
+The ledger rule was built. Its obstacle was the size of the state: a sequence window of digests for each of 9,000 gateways is 9 GB. But a copy can repeat only keys whose receipts it has not read, and a row already records
+the gateway's next ordinal at its acceptance. That **read ordinal** now travels in the request digest, so the ledger keeps only the keys in flight. [The protocol](../../docs/protocol.md#sessions) has the rule.
+
+| Option | Result |
+|---|---|
+| Divide the numbers into lanes by key digest, with one open number per lane | Not built. It needs no ledger rule, so the claim above about two open numbers is wrong. But colliding keys wait for a receipt, and idle lanes need filler entries to move the window |
+| Order a reservation with the batch's digest, and sign the batch after its receipt | Not built. Also complete without a ledger rule, and it doubles every latency |
+| Check the envelopes' hash chain in the ledger | Not built. It needs ordered envelopes, and a validator that downloads blocks cannot derive the links from entries |
+| The read ordinal only in the envelope | Not built. Entries would not show what can be dropped, so every snapshot would have the worst size |
+| A budget of keys per member | Not built. The gaps' share, 16,384, would reject a gateway of 20,000 per second at a latency of 0.8 s. Idle gateways would hold theirs for ever |
+| Skip a rejected number | Not built. It would be resent for ever, and need a new error and a timeout. A stale entry arrives as a receipt |
+| **The read ordinal in the entry, and periods of positions** | Chosen. Positions stand still in an outage, so that makes no instruction stale |
+
+No encoding changes, because clients of 0.4.0 must parse every entry. The request for the check is a prefix of the nonce, and the read ordinal replaces 4 of the content digest's 12 bytes. A nonce then has 32 random bits.
+Two instances that draw the same one are covered by the rule itself.
+
+**Measured** in the ledger alone, with 2^20 single instructions from 9,000 gateways with Zipf exponent 1. The times are CPU times on a saturated machine, as the range of three runs.
+
+| Sessions | ns per entry | Snapshot | Its encoding, ms |
+|---|---|---|---|
+| Unchecked | 213 to 360 | 0.72 MB | 2 to 4 |
+| Checked, read after 24,000 entries, or 0.6 s at the standard load | 777 to 1,071 | 1.09 MB | 5 to 10 |
+| Checked, read after 3 s | 1,293 to 1,346 | 1.86 MB | 8 to 13 |
+| Checked, never read, as liars would | 1,187 to 1,399 | 9.15 MB | 20 to 54 |
+
+So 40,000 durable payments per second cost the consensus thread about 3% of a core. Other gateways' entries are not tracked.
+
+**Other costs.** A durable gateway opens a new session at the activation, which took 0.8 s in the upgrade check, and after an instruction that 2^19 to 2^20 other entries have overtaken. That takes at least 13 s at the standard load, but 1.7 s at 300,000 per second.
+A lying member can add 8 bytes to the snapshots for each of its entries among the last 2^20. The Spin model lacks the rule.
+
+**Left.** The copy can answer 404 until it has read a receipt of the original. If all those receipts are pruned, and the copy has numbered at least as many keys, rule G6 attributes them to its own rows, and a retry is paid again. Its journal then equals
+that of a gateway that has merely crashed, so closing this would refuse all new keys for a week after any crash with pruned receipts. `GatewayStateMachineTest.resumedSnapshotWhoseClocksContinueAttributesNoPrunedReceiptToItsRows` is expected to fail.
+
+**Tests.** `MemorySnapshotTest` runs two equal production state machines against the production ledger, in 200 random schedules. Version 4 repeats keys, and version 5 none. It replaces the expected failure above, which demanded that the copy
+does not sign. `CheckedSessionTest` has the rule, and `SessionOrderingTest.checkedSessionRejectsARepeatedKeyAfterARestartAndAWipe` its snapshots and stored blocks.

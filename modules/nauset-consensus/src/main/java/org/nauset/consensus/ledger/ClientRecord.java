@@ -11,11 +11,13 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.MalformedException;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.genesis.ClientIdentity;
+import org.nauset.protocol.version.ProtocolRules;
 
 /** The state of one gateway or reader. The consensus thread writes it; the public methods are thread-safe. */
 public final class ClientRecord {
@@ -34,6 +36,8 @@ public final class ClientRecord {
     private volatile SessionId sessionId = SessionId.NONE;
     /** The number of the newest session that has used a sequence number, or 0. */
     private long usedSession;
+    /** Null unless the current session is checked. */
+    private @Nullable UnreadKeys unreadKeys;
 
     // These two fields are local, not part of a snapshot. The monitor of this object guards them.
     private long lastPosition = -1;
@@ -117,6 +121,13 @@ public final class ClientRecord {
         return envelope.getSessionId().equals(sessionId) || !envelope.isBoundToSession();
     }
 
+    /** True if a checked session rejects that payload of its envelope. */
+    boolean isStale(Envelope envelope, int payloadIndex, long nextPosition) {
+        return unreadKeys != null
+                && envelope.isBoundToSession()
+                && unreadKeys.isStale(envelope.getAttributes(payloadIndex).getRequestDigest(), nextPosition);
+    }
+
     SessionStart createSessionStart(SessionId openedId) {
         return new SessionStart(
                 openedId, finalSequences == null ? lowestOpenSequence : finalSequences.getEndSequence(), usedSession);
@@ -148,7 +159,7 @@ public final class ClientRecord {
         return lastPosition < certifiedEndPosition ? nextOrdinal : minCertifiedEntryCount;
     }
 
-    synchronized void applyEntries(EntryRun run, long certifiedEndPosition) {
+    synchronized void applyEntries(EntryRun run, long certifiedEndPosition, ProtocolRules rules) {
         if (run.ordinal() != nextOrdinal) {
             throw new IllegalStateException(
                     "ordinal=" + run.ordinal() + " at position=" + run.position() + "; expected " + nextOrdinal);
@@ -158,12 +169,19 @@ public final class ClientRecord {
         nextOrdinal = run.ordinal() + run.getEntryCount();
         if (run.kind() == EntryKind.REVOCATION) {
             isRevoked = true;
+            unreadKeys = null;
         } else if (run.kind() == EntryKind.OPEN_SESSION) {
             SessionStart start = Objects.requireNonNull(run.getAttributes(0).getSessionStart());
             sessionId = start.sessionId();
             lowestOpenSequence = start.firstSequence();
             finalSequences = null;
+            unreadKeys = rules.hasCheckedSessions() && CheckedSession.isRequestedBy(sessionId)
+                    ? new UnreadKeys(nextOrdinal, lastPosition + 1)
+                    : null;
         } else if (run.kind().usesGatewaySequence()) {
+            if (unreadKeys != null) {
+                unreadKeys.applyEntries(run, run.sequence() == lowestOpenSequence);
+            }
             markFinal(run.sequence(), run.sequence() + run.getEntryCount());
             if (run.hasSessionRequestDigest()) {
                 usedSession = sessionId.number();
@@ -209,6 +227,16 @@ public final class ClientRecord {
     void readSessionState(ByteReader reader) {
         sessionId = SessionId.read(reader);
         usedSession = reader.readCounter("usedSession");
+        unreadKeys = null;
+    }
+
+    @Nullable
+    UnreadKeys findUnreadKeys() {
+        return unreadKeys;
+    }
+
+    void readUnreadKeys(ByteReader reader, long nextPosition) {
+        unreadKeys = UnreadKeys.read(reader, nextOrdinal, nextPosition);
     }
 
     private void markFinal(long firstSequence, long endSequence) {

@@ -215,7 +215,7 @@ public final class ClientRegistry {
 
     void applyEntries(ClientRecord client, EntryRun run) {
         int previousGapCount = client.getGapCount();
-        client.applyEntries(run, certifiedEndPosition);
+        client.applyEntries(run, certifiedEndPosition, cluster.getCommittee().getRules());
         gapCounts[client.getIdentity().memberIndex()] += client.getGapCount() - previousGapCount;
     }
 
@@ -254,6 +254,22 @@ public final class ClientRegistry {
             if (format != WireFormat.V1) {
                 client.readSessionState(reader);
             }
+        }
+    }
+
+    /** Ends a snapshot. It writes nothing without a checked session, and so nothing before protocol version 5. */
+    void writeUnreadKeys(ByteWriter writer, long nextPosition) {
+        for (int index = 0; index < records.size(); index++) {
+            UnreadKeys keys = records.get(index).findUnreadKeys();
+            if (keys != null) {
+                keys.write(writer.writeInt(index), nextPosition);
+            }
+        }
+    }
+
+    void readUnreadKeys(ByteReader reader, long nextPosition) {
+        while (reader.getRemainingBytes() > 0) {
+            records.get(reader.readCount("clientIndex", records.size() - 1)).readUnreadKeys(reader, nextPosition);
         }
     }
 

@@ -184,6 +184,7 @@ public final class Ledger {
         if (getFormat() != WireFormat.V1) {
             inboxes.writeSnapshot(writer);
             directory.writeSnapshot(writer);
+            registry.writeUnreadKeys(writer, nextPosition);
         }
     }
 
@@ -194,6 +195,7 @@ public final class Ledger {
         if (format != WireFormat.V1) {
             inboxes.readSnapshot(reader);
             directory.readSnapshot(reader);
+            registry.readUnreadKeys(reader, nextPosition);
         }
     }
 
@@ -230,6 +232,7 @@ public final class Ledger {
         int memberIndex = gateway.getIdentity().memberIndex();
         int endIndex = payloadIndex;
         while (endIndex < payloadIndex + maxCount
+                && !gateway.isStale(envelope, endIndex, nextPosition)
                 && !envelope.isExpired(endIndex, blockTimestampMillis)
                 && (!envelope.hasRecipients()
                         || inboxes.isDeliverable(envelope.getAttributes(endIndex), memberIndex))) {
@@ -246,6 +249,9 @@ public final class Ledger {
                     endIndex - payloadIndex);
         }
         Entry entry = createEntry(envelope, payloadIndex, gateway);
+        if (gateway.isStale(envelope, payloadIndex, nextPosition)) {
+            return entry.toStale();
+        }
         return entry.isExpiry() ? entry : entry.toUndeliverable();
     }
 

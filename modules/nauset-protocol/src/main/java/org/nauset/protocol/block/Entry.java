@@ -8,6 +8,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.SessionStart;
@@ -149,6 +150,24 @@ public final class Entry extends EntryRun {
     /** The entry that replaces this instruction if a recipient cannot receive it. */
     public Entry toUndeliverable() {
         return replaceInstruction(EntryKind.UNDELIVERABLE, Bytes.EMPTY);
+    }
+
+    /** The entry that replaces this one if its {@link CheckedSession} rejects it. It uses the number, and decides no key. */
+    public Entry toStale() {
+        return new Entry(
+                format,
+                position,
+                EntryKind.CANCELLATION,
+                memberIndex,
+                clientId,
+                ordinal,
+                sequence,
+                CheckedSession.STALE_TAG,
+                Attributes.NONE);
+    }
+
+    public boolean isStale() {
+        return kind == EntryKind.CANCELLATION && attributes.isEmpty() && payload.equals(CheckedSession.STALE_TAG);
     }
 
     /** True if this cancellation replaces an instruction whose deadline had passed. */

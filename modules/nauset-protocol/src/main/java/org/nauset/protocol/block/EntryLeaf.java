@@ -8,6 +8,7 @@ import org.nauset.protocol.encoding.Domain;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 
@@ -95,6 +96,13 @@ public record EntryLeaf(
     /** See {@link Entry#isExpiry}. */
     public boolean isExpiry() {
         return kind == EntryKind.CANCELLATION && payloadDigest.equals(EXPIRY_DIGEST);
+    }
+
+    /** See {@link Entry#toStale}. */
+    public boolean isStale() {
+        return kind == EntryKind.CANCELLATION
+                && attributes.isEmpty()
+                && payloadDigest.equals(computePayloadDigest(CheckedSession.STALE_TAG));
     }
 
     public Digest computeDigest() {

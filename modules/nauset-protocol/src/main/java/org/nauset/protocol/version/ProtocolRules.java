@@ -81,6 +81,11 @@ public record ProtocolRules(int version) {
         return version >= SESSION_VERSION;
     }
 
+    /** A session can ask the ledger to reject a key that a copy of its process has used. */
+    public boolean hasCheckedSessions() {
+        return version >= STAGING_VERSION;
+    }
+
     /** A creator sends a payload ahead of its unit, and includes it once a quorum holds it. */
     public boolean hasStagedPayloads() {
         return version >= STAGING_VERSION;

@@ -18,6 +18,7 @@ import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
@@ -36,6 +37,9 @@ public final class ClientModel {
 
         /** True if some state of the ledger turns this into entry. */
         boolean canBecome(Entry entry) {
+            if (entry.isStale()) {
+                return CheckedSession.isRequestedBy(header.sessionId());
+            }
             if (entry.isExpiry() || entry.kind() == EntryKind.UNDELIVERABLE) {
                 return header.kind() == EntryKind.INSTRUCTION
                         && (entry.isExpiry() || entry.payload().isEmpty())
@@ -155,8 +159,10 @@ public final class ClientModel {
         if (entry.kind().usesGatewaySequence()) {
             finalSequences.set(Math.toIntExact(entry.sequence()));
             lowestOpenSequence = finalSequences.nextClearBit(lowestOpenSequence);
-            usedSession = Math.max(
-                    usedSession, origins.getFirst().header().sessionId().number());
+            if (!entry.isStale()) {
+                usedSession = Math.max(
+                        usedSession, origins.getFirst().header().sessionId().number());
+            }
         }
         if (receiptListener != null) {
             receiptListener.accept(block.createReceipt(
@@ -199,13 +205,16 @@ public final class ClientModel {
                 entry,
                 origins,
                 "true_expiry",
-                signed -> entry.isExpiry()
-                        == (header.timestampMillis() > signed.attributes().getDeadlineMillis()));
+                signed -> entry.isStale()
+                        || entry.isExpiry()
+                                == (header.timestampMillis()
+                                        > signed.attributes().getDeadlineMillis()));
         retainOrigins(
                 entry,
                 origins,
                 "true_delivery",
                 signed -> entry.isExpiry()
+                        || entry.isStale()
                         || inboxes.isDeliverable(memberIndex, signed.attributes())
                                 == (entry.kind() != EntryKind.UNDELIVERABLE));
         retainOrigins(

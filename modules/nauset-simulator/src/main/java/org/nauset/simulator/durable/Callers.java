@@ -111,7 +111,7 @@ final class Callers {
                 endAttempt(/* isFinal= */ false);
                 return;
             }
-            checker.recordCall(call, request.requestDigest().encoded());
+            checker.recordCall(call, request.requestDigest());
             context.scheduler().scheduleAfter(CALL_TIMEOUT_MICROS, () -> endAttempt(/* isFinal= */ false));
             awaitAnswer(request.reply(), this::handleSubmission);
         }

@@ -17,6 +17,7 @@ import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.KeyConflictException;
+import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
@@ -52,7 +53,7 @@ final class PaymentChecker {
     private final Duration keyRetention;
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
     /** By the request digest that an instance has computed for it. */
-    private final Map<Bytes, Call> submissions = new HashMap<>();
+    private final Map<RequestDigest, Call> submissions = new HashMap<>();
 
     private final Map<String, List<KeyEntry>> entriesByKey = new HashMap<>();
     private final Set<String> cancelledKeys = new HashSet<>();
@@ -76,7 +77,7 @@ final class PaymentChecker {
         causes.add(cause);
     }
 
-    void recordCall(Call call, Bytes requestDigest) {
+    void recordCall(Call call, RequestDigest requestDigest) {
         if (call.kind() == Request.Kind.SUBMIT) {
             Call earlier = submissions.putIfAbsent(requestDigest, call);
             check(
@@ -112,7 +113,9 @@ final class PaymentChecker {
         if (leaf.kind() == EntryKind.REVOCATION) {
             revocation = receipt;
         }
-        Call call = submissions.get(leaf.attributes().getRequestDigest());
+        Call call = leaf.attributes().hasSessionRequestDigest()
+                ? submissions.get(new RequestDigest(leaf.attributes().getRequestDigest()))
+                : null;
         context.traceEvent(() -> "durable entry " + leaf + " of " + call);
         if (!leaf.kind().usesGatewaySequence()) {
             return;

@@ -3,8 +3,10 @@ package org.nauset.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nauset.consensus.message.UnitMessage;
@@ -15,6 +17,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
@@ -134,6 +137,41 @@ class SessionOrderingTest {
                         .map(sequence -> archive.findPositionBySequence(
                                 cluster.getGateway().computeId(), sequence)))
                 .containsExactly(BlockArchive.NOT_FOUND, 1L);
+    }
+
+    /** Every replica reads the stale entries back from its log, and one has continued from a snapshot. */
+    @Test
+    void checkedSessionRejectsARepeatedKeyAfterARestartAndAWipe() {
+        cluster = new ScriptedCluster(script -> script.snapshotInterval = 10);
+        SessionId sessionId = new SessionId(1, CheckedSession.createNonce(11));
+        openSession(SessionId.NONE, sessionId);
+        Attributes attributes =
+                Attributes.NONE.withRequestDigest(CheckedSession.addReadOrdinal(Digest.ZERO.toBytes(), 1));
+        BiFunction<EntryKind, Integer, Envelope> signer = (kind, count) -> signEnvelope(Envelope.createUnsigned(
+                new EnvelopeHeader(
+                        WireFormat.V4,
+                        kind,
+                        /* isOrdered= */ false,
+                        cluster.getGateway().computeId(),
+                        sessionId),
+                0,
+                Collections.nCopies(count, Bytes.EMPTY),
+                Collections.nCopies(count, attributes)));
+        cluster.submitEnvelope(0, signer.apply(EntryKind.INSTRUCTION, 1));
+        cluster.waitForIdenticalBlocks(150);
+        cluster.restartAllValidators();
+        cluster.waitForIdenticalBlocks(5);
+        cluster.replaceDisk(0);
+        cluster.waitForIdenticalBlocks(5);
+
+        cluster.submitEnvelope(0, signer.apply(EntryKind.INSTRUCTION, 3));
+        cluster.waitForIdenticalBlocks(20);
+        cluster.submitEnvelope(0, signer.apply(EntryKind.CANCELLATION, 5));
+        cluster.waitForIdenticalBlocks(20);
+        cluster.restartAllValidators();
+
+        assertThat(readEntries()).extracting(Entry::isStale).containsExactly(false, false, true, true, true, true);
+        assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
     }
 
     private void startCluster(FaultAction action, int protocolVersion) {

@@ -42,7 +42,7 @@ public enum RecordType {
     /**
      * Checkpoint, list of (unit location, bit set of included instructions), batch, inbox lengths; per entry, varints
      * of the member index and of ordinal minus sequence. From protocol version 4 on, an entry also has its kind (1)
-     * and, for open_session, the session start (32), which only the ledger could derive.
+     * and, for open_session, the session start (32), which only the ledger could derive. A stale entry has the kind 255.
      */
     BUILT_BLOCK(6),
     /** Checkpoint, an empty list, batch, inbox lengths, entries. */

@@ -76,6 +76,9 @@ public final class BlockRecords {
     private static final int BYTES_PER_UNIT = 128;
     private static final int BYTES_PER_BUILT_ENTRY = 8;
 
+    /** In place of the kind of a stale entry, from protocol version 5 on. */
+    private static final int STALE_KIND_CODE = 0xFF;
+
     private BlockRecords() {}
 
     /** Returns the record's location. */
@@ -271,7 +274,10 @@ public final class BlockRecords {
             // Both numbers count the client's entries, so their difference is small.
             Varints.writeVarint(writer, run.ordinal() - run.sequence());
             if (run.format() != WireFormat.V1) {
-                writer.writeUnsignedByte(run.kind().getCode());
+                writer.writeUnsignedByte(
+                        run instanceof Entry entry && entry.isStale()
+                                ? STALE_KIND_CODE
+                                : run.kind().getCode());
             }
         }
         if (run.kind() == EntryKind.OPEN_SESSION) {
@@ -288,6 +294,7 @@ public final class BlockRecords {
         int entryCount = 1;
         while (entryCount < Math.min(maxCount, envelope.getPayloadCount() - payloadIndex)
                 && first.kind() == envelope.getKind()
+                && !first.isStale()
                 && !envelope.isExpired(payloadIndex + entryCount, header.timestampMillis())
                 && reader.consumeBytesIfEqual(fields)) {
             entryCount++;
@@ -319,6 +326,9 @@ public final class BlockRecords {
                 header.timestampMillis());
         if (entry.format() == WireFormat.V1) {
             return entry;
+        }
+        if (reader.consumeByteIfEqual(STALE_KIND_CODE)) {
+            return entry.toStale();
         }
         return switch (EntryKind.read(reader, entry.format())) {
             case OPEN_SESSION -> entry.withSessionStart(SessionStart.read(reader));

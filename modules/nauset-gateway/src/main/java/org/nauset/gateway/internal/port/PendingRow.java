@@ -46,6 +46,13 @@ public record PendingRow(
                 key, requestDigest, nextSequence, payload, deadline, addressing, isCancelRequested, minOrdinal);
     }
 
+    /** The row as a checked session signs it. Its read ordinal grows with the sequence number, and is the same in a cancellation. */
+    public PendingRow withReadOrdinal(long firstSessionOrdinal) {
+        RequestDigest signedDigest = requestDigest.withReadOrdinal(Math.max(minOrdinal, firstSessionOrdinal));
+        return new PendingRow(
+                key, signedDigest, sequence, payload, deadline, addressing, isCancelRequested, minOrdinal);
+    }
+
     public PendingRow withCancelRequest() {
         return new PendingRow(key, requestDigest, sequence, payload, deadline, addressing, true, minOrdinal);
     }

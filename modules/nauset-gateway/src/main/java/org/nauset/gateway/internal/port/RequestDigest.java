@@ -1,9 +1,12 @@
 package org.nauset.gateway.internal.port;
 
+import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.CheckedSession;
 
 /**
- * The attribute by which a receipt identifies its idempotency key: a secret ID, a key digest and a content digest.
+ * The attribute by which a receipt identifies its idempotency key: a secret ID, a key digest and a content digest. In a
+ * {@link CheckedSession}, a read ordinal replaces the end of the content digest, so equality ignores those bytes.
  *
  * @see RequestSecret
  */
@@ -26,5 +29,23 @@ public record RequestDigest(Bytes encoded) {
 
     public Bytes getKeyDigest() {
         return encoded.slice(SECRET_ID_BYTES, KEY_DIGEST_BYTES);
+    }
+
+    public RequestDigest withReadOrdinal(long readOrdinal) {
+        return new RequestDigest(CheckedSession.addReadOrdinal(encoded, readOrdinal));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RequestDigest that && getIdentifyingBytes().equals(that.getIdentifyingBytes());
+    }
+
+    @Override
+    public int hashCode() {
+        return getIdentifyingBytes().hashCode();
+    }
+
+    private Bytes getIdentifyingBytes() {
+        return encoded.slice(0, CheckedSession.READ_ORDINAL_OFFSET);
     }
 }

@@ -14,6 +14,7 @@ import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
 import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
@@ -46,6 +47,8 @@ final class JournalHolder implements AutoCloseable {
 
     private ClusterChannel channel;
     private SessionState state = SessionState.OPENING;
+    /** The ordinal after the start of the open session if that is a {@link CheckedSession}, or else 0. */
+    private long firstCheckedOrdinal;
 
     /** Null unless the replay is beyond the key retention, and looks ahead. */
     private @Nullable ExpiredEntrySearch expiredEntrySearch;
@@ -95,6 +98,11 @@ final class JournalHolder implements AutoCloseable {
             records.commitChanges();
             throw new IllegalStateException(
                     foreignEntry + " is not from this journal; another process has used the gateway key");
+        }
+        if (state == SessionState.OPEN
+                && firstCheckedOrdinal == 0
+                && context.cluster().getCommittee().getRules().hasCheckedSessions()) {
+            endSession("the cluster has activated checked sessions");
         }
         skipExpiredEntries();
         boolean maySendRows = state == SessionState.OPEN && oversizedRows.tryCancelRows();
@@ -188,6 +196,8 @@ final class JournalHolder implements AutoCloseable {
             enterRevokedState(SessionState.REVOKED);
         } else if (leaf.attributes().hasSessionRequestDigest()) {
             handleOutcome(receipt);
+        } else if (leaf.isStale()) {
+            handleStaleEntry(leaf);
         } else if (leaf.kind().usesGatewaySequence() && state == SessionState.OPEN) {
             foreignEntry = "sequence=" + leaf.sequence() + " at position=" + leaf.position();
         } else if (leaf.kind().usesGatewaySequence() && leaf.format() == WireFormat.V1) {
@@ -226,6 +236,7 @@ final class JournalHolder implements AutoCloseable {
             records.startSession(start);
             channel.startSession(start.sessionId(), start.firstSequence());
             state = SessionState.OPEN;
+            firstCheckedOrdinal = CheckedSession.isRequestedBy(start.sessionId()) ? records.getNextOrdinal() : 0;
         }
     }
 
@@ -245,6 +256,14 @@ final class JournalHolder implements AutoCloseable {
             endSession("a copy of this process has used sequence=" + leaf.sequence() + " for another key");
         }
         records.recordOutcome(receipt, requestDigest, /* isNewestOfKey= */ state == SessionState.OPEN);
+    }
+
+    /** L6: the row of that number, if there is one, gets another number in the next session. */
+    private void handleStaleEntry(EntryLeaf leaf) {
+        records.markSessionShared();
+        if (state == SessionState.OPEN) {
+            endSession("sequence=" + leaf.sequence() + " was rejected as late, or as signed by a copy of this process");
+        }
     }
 
     private void handlePruning(boolean includesRevocation) throws JournalException {
@@ -289,7 +308,12 @@ final class JournalHolder implements AutoCloseable {
             List<PendingRow> rows = table.takeUnsentRows(
                     context.cluster().getCommittee().parameters().sequenceWindow());
             if (!rows.isEmpty()) {
-                channel.sendRows(rows);
+                channel.sendRows(
+                        firstCheckedOrdinal == 0
+                                ? rows
+                                : rows.stream()
+                                        .map(row -> row.withReadOrdinal(firstCheckedOrdinal))
+                                        .toList());
             }
         }
     }

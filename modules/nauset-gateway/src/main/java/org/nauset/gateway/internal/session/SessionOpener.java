@@ -3,6 +3,7 @@ package org.nauset.gateway.internal.session;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.SessionId;
 
 /**
@@ -77,8 +78,10 @@ final class SessionOpener {
         if (!hasReport || isAttemptRunning()) {
             return null;
         }
-        attempt = new Attempt(
-                newestId, newestId.createSuccessor(context.nonceSource().getAsLong()));
+        long nonce = context.nonceSource().getAsLong();
+        boolean isChecked = context.cluster().getCommittee().getRules().hasCheckedSessions();
+        attempt =
+                new Attempt(newestId, newestId.createSuccessor(isChecked ? CheckedSession.createNonce(nonce) : nonce));
         attemptedIds.add(attempt.newId());
         return attempt;
     }

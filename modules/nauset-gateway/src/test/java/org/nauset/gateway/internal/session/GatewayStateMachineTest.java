@@ -27,10 +27,13 @@ import org.nauset.gateway.internal.port.PendingRow;
 import org.nauset.gateway.internal.port.RequestSecret;
 import org.nauset.gateway.internal.store.MemoryDatabase;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.grpc.ErrorCode;
+import org.nauset.protocol.version.ProtocolRules;
 
 @SuppressWarnings("FutureReturnValueIgnored") // Many tests check only what a request makes the instance sign.
 class GatewayStateMachineTest extends ScriptedFixture {
@@ -491,17 +494,59 @@ class GatewayStateMachineTest extends ScriptedFixture {
         assertThat(first.sentRows).isEmpty();
     }
 
-    /** The original has paid "a" under number 0, and the copy gives it number 1. See journal/bugs/memory-snapshot-pays-twice.md. */
+    /** The original has paid "a" under number 0, and the copy gives it number 1. MemorySnapshotTest has the real ledger. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void resumedSnapshotWhoseClocksContinueSignsNoPaidKeyUnderAnOpenNumber() {
+    void resumedSnapshotWhoseClocksContinueStatesThatItHasNotReadThePaidKey() {
+        ledger.protocolVersion = ProtocolRules.NEWEST_VERSION;
         first.openSession();
-        ledger.orderRow(ScriptedInstance.createRow("a", "pay", 0));
+        Receipt receipt = ledger.orderRow(ScriptedInstance.createRow("a", "pay", 0));
 
         first.submit("b", "pay");
-        first.submit("a", "pay");
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
 
-        assertThat(first.sentRows).doesNotContain(ScriptedInstance.createRow("a", "pay", 1));
+        assertThat(CheckedSession.isRequestedBy(ledger.sessionId)).isTrue();
+        Bytes requestDigest = first.sentRows.get(1).requestDigest().encoded();
+        assertThat(CheckedSession.countUnreadEntries(requestDigest, ledger.receipts.size()))
+                .isEqualTo(1);
+        ledger.orderStaleEntry(1);
+        first.readReceipts();
+        first.openSession();
+        assertThat(getOutcome(reply).receipt()).isEqualTo(receipt);
+        assertThat(first.sentRows).containsExactly(ScriptedInstance.createRow("b", "pay", 2));
+    }
+
+    @Test
+    void staleEntryDecidesNoKeyAndEndsTheSession() {
+        ledger.protocolVersion = ProtocolRules.NEWEST_VERSION;
+        first.openSession();
+        CompletableFuture<DurableSubmission> reply = first.submit("a", "pay");
+        ledger.orderStaleEntry(0);
+
+        first.readReceipts();
+        assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
+        first.openSession();
+
+        Bytes requestDigest = first.sentRows.get(0).requestDigest().encoded();
+        assertThat(CheckedSession.countUnreadEntries(requestDigest, ledger.receipts.size()))
+                .isZero();
+        Receipt receipt = ledger.orderRow(first.sentRows.get(0));
+        first.readReceipts();
+        assertThat(getOutcome(reply).receipt()).isEqualTo(receipt);
+        ScriptedInstance second = restartInstance(first);
+        second.openSession();
+        assertThat(getOutcome(second.submit("a", "pay")).receipt()).isEqualTo(receipt);
+    }
+
+    @Test
+    void opensACheckedSessionAfterTheActivation() {
+        first.openSession();
+        first.submit("a", "pay");
+        ledger.protocolVersion = ProtocolRules.NEWEST_VERSION;
+
+        first.openSession();
+
+        assertThat(CheckedSession.isRequestedBy(ledger.sessionId)).isTrue();
+        assertThat(first.sentRows).containsExactly(ScriptedInstance.createRow("a", "pay", 0));
     }
 
     @Test
@@ -524,6 +569,21 @@ class GatewayStateMachineTest extends ScriptedFixture {
         ledger.orderRow(ScriptedInstance.createRow("paid by the original", "pay", 0));
         first.submit("new", "pay");
         first.wallOffsetMillis = 60_000;
+
+        first.skipReceipts();
+        first.openSession();
+
+        assertFailure(first.submit("paid by the original", "pay"), AmbiguousKeyException.class);
+    }
+
+    /** A known issue: the journal has numbered as many keys as the pruned receipts have. See journal/bugs/memory-snapshot-pays-twice.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void resumedSnapshotWhoseClocksContinueAttributesNoPrunedReceiptToItsRows() {
+        ledger.protocolVersion = ProtocolRules.NEWEST_VERSION;
+        first.openSession();
+        ledger.orderRow(ScriptedInstance.createRow("paid by the original", "pay", 0));
+        first.submit("new", "pay");
 
         first.skipReceipts();
         first.openSession();

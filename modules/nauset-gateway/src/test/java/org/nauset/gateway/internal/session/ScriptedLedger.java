@@ -15,6 +15,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.SessionId;
 import org.nauset.protocol.envelope.SessionStart;
@@ -106,6 +107,10 @@ final class ScriptedLedger {
                 row.sequence(),
                 kind == EntryKind.INSTRUCTION ? row.payload() : Bytes.EMPTY,
                 Attributes.NONE.withRequestDigest(row.requestDigest().encoded()));
+    }
+
+    void orderStaleEntry(long sequence) {
+        addEntry(EntryKind.CANCELLATION, sequence, CheckedSession.STALE_TAG, Attributes.NONE);
     }
 
     void orderSessionlessInstruction() {

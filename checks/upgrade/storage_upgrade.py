@@ -128,15 +128,21 @@ def read_change_status(release: str) -> dict[str, Any]:
     return status
 
 
-def check_outdated_validators_stop(cluster: Cluster) -> None:
-    """One has missed the activation, and one has voted after it. Both continue with the current release."""
-    for index in (3, 1):
-        if index in cluster.validators:
-            cluster.stop_validator(index)
-        cluster.run_command(f"validator run --config validators/{index}/validator.toml", "upgrade this validator", LATEST)
-        cluster.start_validator(index, CURRENT)
-        cluster.wait_until_ready(index)
+def check_outdated_validators(cluster: Cluster) -> None:
+    """One that has missed the activation is ignored, and one that has voted after it refuses to start."""
+    cluster.start_validator(3, LATEST)
+    warning = "the release of validator=3 lacks protocol_version"
+    cluster.wait_until("validator_index=3 is ignored", lambda: warning in cluster.validators[0].log_file.read_text())
+    cluster.wait_for_receipts()
+    cluster.wait_for_line(3, "/metrics", "nauset_epoch 0.0")
+    cluster.restart_validator(3, CURRENT)
     cluster.wait_for_epoch()
+
+    cluster.stop_validator(1)
+    cluster.run_command("validator run --config validators/1/validator.toml", "upgrade this validator", LATEST)
+    cluster.wait_for_receipts()
+    cluster.start_validator(1, CURRENT)
+    cluster.wait_until_ready(1)
 
 
 def restart_outdated_clients(cluster: Cluster, gateway: HttpGateway) -> None:
@@ -172,7 +178,7 @@ def run_storage_upgrade(cluster: Cluster) -> None:
     upgrade_validators(cluster)
     upgrade_gateways_in_an_outage(cluster, gateways)
     activate_version(cluster)
-    check_outdated_validators_stop(cluster)
+    check_outdated_validators(cluster)
     restart_outdated_clients(cluster, outdated_gateway)
     release_further_file(cluster, CURRENT)
     cluster.finish_clients()

@@ -119,9 +119,10 @@ class GatewayRoutingTest {
     }
 
     /** The censors create units, so no report reveals them. With one copy per timeout, the window is 3.1 s and the worst member has 4.9 s. */
-    @Test
-    void hedgesInTimeWhileActiveValidatorsCensor() {
-        Summary summary = runStagedScenario(Incident.CENSOR, false, 130);
+    @ParameterizedTest
+    @CsvSource({"CENSOR", "CENSOR_WITH_FALSE_REPORTS"})
+    void hedgesInTimeWhileActiveValidatorsCensor(Incident incident) {
+        Summary summary = runStagedScenario(incident, false, 130);
 
         assertLatency(summary, 2800, 2000);
         assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(3000);

@@ -172,7 +172,7 @@ final class ModelCluster {
                         .forEach(validator -> validator.setBehavior(selectMixedBehavior(behaviors, validator.index)));
             case CENSOR_ALL_LINKS ->
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(Incident.CENSOR));
-            case SILENT_CENSOR ->
+            case SILENT_CENSOR, CENSOR_WITH_FALSE_REPORTS ->
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(incident));
             case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);

@@ -243,7 +243,7 @@ final class ModelConnection implements GatewayConnection, OutcomeListener, Credi
         }
         if (cluster.scenario.skipsDuplicates()) {
             builder.setActiveValidators(
-                    ByteString.copyFrom(cluster.findActiveValidators().toByteArray()));
+                    ByteString.copyFrom(validator.reportActiveValidators().toByteArray()));
         }
         GatewayStatus status = validator.isCurrent() ? builder.build() : null;
         sendToGateway(() -> listener.handleStatus(status));

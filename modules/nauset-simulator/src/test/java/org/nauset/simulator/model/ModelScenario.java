@@ -135,8 +135,10 @@ record ModelScenario(
         FALSE_RECEIPTS,
         /** A censor's unit holds a copy that is never ordered, so honest validators hold theirs for four rounds. */
         FORGED_COPY,
-        /** f validators censor, create no units and withhold receipts, but answer status calls and grant credit. */
+        /** f validators censor, create no units and withhold receipts, but grant credit and report each other as active. */
         SILENT_CENSOR,
+        /** f validators censor, and report that only the first q validators are active. */
+        CENSOR_WITH_FALSE_REPORTS,
         /** The behaviors from KILL to FORGED_COPY, while forks slow the rounds. */
         MIXED,
         /** As MIXED, and the first round takes 3 s. */

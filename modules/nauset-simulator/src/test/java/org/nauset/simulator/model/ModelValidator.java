@@ -1,6 +1,7 @@
 package org.nauset.simulator.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,6 +98,16 @@ final class ModelValidator {
                 && cluster.getMillis() >= votingMillis;
     }
 
+    BitSet reportActiveValidators() {
+        BitSet active = cluster.findActiveValidators();
+        if (behavior == Incident.SILENT_CENSOR) {
+            active.set(0, cluster.genesis.getFaultBound());
+        } else if (behavior == Incident.CENSOR_WITH_FALSE_REPORTS) {
+            active.clear(cluster.genesis.getQuorumSize(), cluster.validators.size());
+        }
+        return active;
+    }
+
     boolean isCurrent() {
         return cluster.getMillisSinceRound() <= 5000;
     }
@@ -160,7 +171,7 @@ final class ModelValidator {
         long roundMillis = cluster.scenario.getRoundMillis(cluster.getMillis());
         timeoutMillis = Math.min(timeoutMillis, Math.max(1000, Math.min(2500, 12 * roundMillis)));
         switch (behavior) {
-            case CENSOR, SILENT_CENSOR -> {}
+            case CENSOR, SILENT_CENSOR, CENSOR_WITH_FALSE_REPORTS -> {}
             case CENSOR_SOME -> {
                 if (sequence % 10 != 0) {
                     admitCopy(connection, envelope);

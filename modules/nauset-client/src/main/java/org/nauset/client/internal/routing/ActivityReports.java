@@ -1,13 +1,14 @@
 package org.nauset.client.internal.routing;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.grpc.GatewayStatus;
 
 /**
  * What the links' statuses say about the validators that create units. At least q validators are honest, so of a active ones at most
- * a - q lie. A cluster that is slow because only q are left therefore gets no duplicates. Each conclusion needs all reports, so a
- * liar can only prevent it. See journal/hedged-failover.md.
+ * a - q lie. A cluster that is slow because only q are left therefore gets no duplicates. If other links, the <em>dissenters</em>,
+ * list more, one side lies. Hedges then go only to the dissenters, so they either reach honest validators or cost those nothing. See journal/hedged-failover.md.
  */
 final class ActivityReports {
     /** With a third of the active validators lying, this many copies are all lost for one envelope in 81. */
@@ -18,11 +19,13 @@ final class ActivityReports {
     /** Validators of release 0.4.0 report nothing, so every slowdown would multiply their load by any higher count. */
     private static final int UNREPORTED_COPY_COUNT = 2;
 
-    /** A report counts for this long, and a gateway polls at most twice in that time. */
+    /** A report counts for this long. */
     private static final long VALIDITY_MILLIS = 5000;
 
-    /** A validator notices an inactive peer after three rounds, so the first poll of a fault may be too early. */
-    private static final long SECOND_POLL_MILLIS = 700;
+    /** A poll is repeated at this interval, until REPETITION_END_MILLIS after the first one. */
+    private static final long REPETITION_MILLIS = 500;
+
+    private static final long REPETITION_END_MILLIS = 2500;
 
     private static final int MIN_REPORT_COUNT = 2;
 
@@ -35,6 +38,12 @@ final class ActivityReports {
     private final BitSet listedByAny = new BitSet();
 
     private final BitSet omittedByAny = new BitSet();
+
+    /** By any report that lists at most q validators. */
+    private final BitSet omittedFromQuorum = new BitSet();
+
+    private final BitSet dissenters = new BitSet();
+    private int quorumReportCount;
     private int reportCount;
 
     /** The empty reports, which reportCount omits. */
@@ -56,13 +65,14 @@ final class ActivityReports {
         }
     }
 
-    /** Call before further copies are sent. */
+    /** Call before further copies are sent. A validator notices an inactive peer only after three rounds, so a poll may have been too early. */
     void confirmReports(long nowMillis) {
         pollLinks(nowMillis);
-        if (pollMillis == firstPollMillis
-                && nowMillis - pollMillis >= SECOND_POLL_MILLIS
-                && nowMillis - pollMillis < 2 * SECOND_POLL_MILLIS
-                && copyCount > 1
+        boolean mayBeEarly = pollMillis == firstPollMillis ? copyCount > 1 : copyCount == MAX_COPY_COUNT;
+        if (mayBeEarly
+                && quorumReportCount < MIN_REPORT_COUNT
+                && nowMillis - pollMillis >= REPETITION_MILLIS
+                && nowMillis - firstPollMillis < REPETITION_END_MILLIS
                 && isSupported()) {
             startPoll(nowMillis);
         }
@@ -92,17 +102,22 @@ final class ActivityReports {
             pauseReportCount++;
             return;
         }
+        BitSet omitted = new BitSet();
         for (int index : directory.getCommittee().listMemberIndexes()) {
             if (index != link.validatorIndex) {
-                boolean isListed = index / Byte.SIZE
-                                < status.getActiveValidators().size()
-                        && (status.getActiveValidators().byteAt(index / Byte.SIZE) >> (index % Byte.SIZE) & 1) != 0;
-                (isListed ? listedByAny : omittedByAny).set(index);
+                (isListed(status.getActiveValidators(), index) ? listedByAny : omitted).set(index);
             }
         }
+        omittedByAny.or(omitted);
+        if (omitted.cardinality() < directory.getCommittee().getFaultBound()) {
+            dissenters.set(link.validatorIndex);
+        } else if (link.getState() != Link.State.FAULTY) {
+            omittedFromQuorum.or(omitted);
+            quorumReportCount++;
+        }
         reportCount++;
-        for (Link other : pool.getLinks()) {
-            other.wasInactive = !listedByAny.get(other.validatorIndex) && (other.wasInactive || hasReports(nowMillis));
+        if (hasReports(nowMillis)) {
+            pool.getLinks().forEach(other -> other.wasInactive = isAvoided(other, nowMillis));
         }
         double activeCount = listedByAny.cardinality();
         double liarFraction = Math.max(0, 1 - directory.getCommittee().getQuorumSize() / activeCount);
@@ -145,20 +160,44 @@ final class ActivityReports {
             return true;
         }
         pollLinks(nowMillis);
-        return !isInactive(link, nowMillis) && nowMillis >= getWaitEndMillis();
+        return !isAvoided(link, nowMillis) && nowMillis >= getWaitEndMillis();
     }
 
-    /** True if the link's validator is one of only q active ones. */
-    boolean isHonest(Link link, long nowMillis) {
-        return hasReports(nowMillis)
-                && copyCount == 1
+    /** True if the link's validator is one of only q active ones, unless a dissenter is honest. */
+    boolean isInQuorum(Link link, long nowMillis) {
+        return hasQuorumReports(nowMillis)
                 && link.getState() != Link.State.CLOSED
-                && isActive(link, nowMillis);
+                && link.getState() != Link.State.FAULTY
+                && !omittedFromQuorum.get(link.validatorIndex);
+    }
+
+    /** True if MIN_REPORT_COUNT reports list at most q validators. */
+    boolean hasQuorumReports(long nowMillis) {
+        return hasReports(nowMillis) && quorumReportCount >= MIN_REPORT_COUNT;
+    }
+
+    /** True if the link's report lists more than q validators. */
+    boolean isDissenter(Link link) {
+        return dissenters.get(link.validatorIndex);
+    }
+
+    boolean hasDissenters() {
+        return !dissenters.isEmpty();
     }
 
     /** True if the link's copies may still be in the gateway's own uplink, because a status call that follows them has no answer. */
     boolean isUplinkSuspect(Link link, long nowMillis) {
         return !isSupported() || (link.isAwaitingStatus() && !isInactive(link, nowMillis));
+    }
+
+    private boolean isAvoided(Link link, long nowMillis) {
+        return isInactive(link, nowMillis)
+                || (!isInQuorum(link, nowMillis)
+                        && pool.findNearest(other -> other.isReady() && isInQuorum(other, nowMillis)) != null);
+    }
+
+    private static boolean isListed(ByteString bits, int index) {
+        return index / Byte.SIZE < bits.size() && ((bits.byteAt(index / Byte.SIZE) >> (index % Byte.SIZE)) & 1) != 0;
     }
 
     private boolean hasReports(long nowMillis) {
@@ -175,6 +214,9 @@ final class ActivityReports {
         pauseReportCount = 0;
         listedByAny.clear();
         omittedByAny.clear();
+        omittedFromQuorum.clear();
+        dissenters.clear();
+        quorumReportCount = 0;
         pool.getLinks().forEach(link -> link.requestStatus(nowMillis));
     }
 }

@@ -190,6 +190,9 @@ final class Hedger {
             }
         }
         long scheduledCount = Math.min(reports.getMaxCopyCount(), 2 + (ageMillis - FIRST_AGE_MILLIS) / STAGGER_MILLIS);
+        if (reports.hasQuorumReports(nowMillis)) {
+            return !hasCopyInQuorum(envelope, nowMillis) || (reports.hasDissenters() && copyCount < scheduledCount);
+        }
         if (copyCount < scheduledCount && activeCount < reports.getCopyCount(nowMillis)) {
             return true;
         }
@@ -202,7 +205,7 @@ final class Hedger {
     /** A liar may have included what it got before it began to censor, so the copies that a late link had count only while receipts follow. */
     private boolean isCovered(EnvelopeCopy copy, long nowMillis) {
         Link link = copy.link;
-        return reports.isHonest(link, nowMillis)
+        return (reports.isInQuorum(link, nowMillis) && !reports.hasDissenters())
                 || (selector.hasProof(link, nowMillis)
                         && (copy.sentMillis > link.lateMillis
                                 || nowMillis - link.progressMillis < timing.getReorderingMillis() / 2));
@@ -211,10 +214,23 @@ final class Hedger {
     /** A block skips an ordered envelope that precedes its predecessor, so a link gets them without a gap. */
     private boolean isCandidate(Link link, DueCopy due, long nowMillis) {
         RoutedEnvelope predecessor = due.predecessor();
+        // Grants are left to regular copies.
         return link.isReady()
-                && !reports.isInactive(link, nowMillis)
+                && link.credit.isStanding()
+                && isUseful(link, due.envelope(), nowMillis)
                 && due.envelope().findCopy(link) == null
                 && (predecessor == null || predecessor.isFinished || predecessor.findCopy(link) != null);
+    }
+
+    private boolean isUseful(Link link, RoutedEnvelope envelope, long nowMillis) {
+        if (!reports.hasQuorumReports(nowMillis)) {
+            return !reports.isInactive(link, nowMillis);
+        }
+        return hasCopyInQuorum(envelope, nowMillis) ? reports.isDissenter(link) : reports.isInQuorum(link, nowMillis);
+    }
+
+    private boolean hasCopyInQuorum(RoutedEnvelope envelope, long nowMillis) {
+        return envelope.copies.stream().anyMatch(copy -> reports.isInQuorum(copy.link, nowMillis));
     }
 
     private @Nullable Link selectLink(DueCopy due, long nowMillis) {
@@ -228,6 +244,7 @@ final class Hedger {
     }
 
     private boolean canTake(Link link, DueCopy due, long nowMillis) {
-        return isCandidate(link, due, nowMillis) && selector.isEligible(link, due.envelope(), nowMillis);
+        return isCandidate(link, due, nowMillis)
+                && selector.isEligible(link, due.envelope(), /* isHedge= */ true, nowMillis);
     }
 }

@@ -101,6 +101,11 @@ final class LinkSelector {
                 && (link.equals(primary) || nowMillis - link.progressMillis < 2 * timing.getTimeoutMillis());
     }
 
+    /** The reports may all be false, so they exclude no link for such an envelope. */
+    private static boolean hasMissedPromise(SendHistory envelope, long nowMillis) {
+        return envelope.wasSent && nowMillis - envelope.startMillis >= FlowParameters.PROMISED_LATENCY_MILLIS;
+    }
+
     /** Validators often begin to lie together, so the first late copy, or one on the primary, invalidates the other links' proofs too. */
     void recordLateCopy(EnvelopeCopy copy, long nowMillis) {
         boolean isOnset = nowMillis - lateMillis > ONSET_GAP_MILLIS;
@@ -116,13 +121,13 @@ final class LinkSelector {
     }
 
     /** Whether link can take envelope now. If it lacks only credit, this step may ask it for some. */
-    boolean isEligible(Link link, SendHistory envelope, long nowMillis) {
+    boolean isEligible(Link link, SendHistory envelope, boolean isHedge, long nowMillis) {
         return link.isReady()
                 && !link.isOnTrial
                 && (link.equals(primary) || !link.isAwaitingStatus())
                 && isWithinRiskLimit(link, nowMillis)
                 && link.window.hasRoomForRun(nowMillis)
-                && reports.checkActivity(link, nowMillis)
+                && (isHedge || hasMissedPromise(envelope, nowMillis) || reports.checkActivity(link, nowMillis))
                 && requester.checkCredit(link, envelope, nowMillis);
     }
 
@@ -276,7 +281,7 @@ final class LinkSelector {
 
     /** The primary or the next candidate, or else the nearest link with room. */
     private @Nullable Link selectReadyLink(SendHistory envelope, long nowMillis) {
-        Predicate<Link> isEligible = link -> isEligible(link, envelope, nowMillis);
+        Predicate<Link> isEligible = link -> isEligible(link, envelope, /* isHedge= */ false, nowMillis);
         if (primary != null) {
             Link lightlyLoaded =
                     envelope.copies.isEmpty() ? findLightlyLoadedLink(primary, isEligible, nowMillis) : null;
@@ -318,7 +323,12 @@ final class LinkSelector {
         Predicate<Link> isSuitable = isEligible.and(
                 link -> link.window.isLightlyLoaded() && link.getRoundTripMillis() <= maxRoundTripMillis);
         Link proven = pool.findNearest(isSuitable.and(link -> isProven(link, nowMillis)));
-        return proven != null ? proven : pool.findNearest(isSuitable);
+        if (proven != null) {
+            return proven;
+        }
+        // Beside liars, a shorter queue is not worth a loss or a hedge.
+        boolean hasFaultyLink = pool.findNearest(link -> link.getState() == Link.State.FAULTY) != null;
+        return pool.findNearest(isSuitable.and(link -> !hasFaultyLink || reports.isInQuorum(link, nowMillis)));
     }
 
     /** Validators near each other tend to fail together, so every second candidate is from the more distant half. */
@@ -392,7 +402,7 @@ final class LinkSelector {
         }
         return isOrdered
                 || link.equals(primary)
-                || reports.isHonest(link, nowMillis)
+                || reports.isInQuorum(link, nowMillis)
                 || link.window.isNearlyEmpty()
                 || isProven(link, nowMillis)
                 || isWithinBacklogShare(link, nowMillis);

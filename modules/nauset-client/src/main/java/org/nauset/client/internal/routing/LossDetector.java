@@ -83,7 +83,9 @@ final class LossDetector {
                 : isProbablyLost(oldest)) {
             timeoutMillis = Math.min(timeoutMillis, timing.getReorderingMillis());
         }
-        if (!link.isOnTrial && reports.isHonest(link, nowMillis)) {
+        if (!link.isOnTrial
+                && reports.isInQuorum(link, nowMillis)
+                && (!reports.hasDissenters() || link.lateMillis > oldest.sentMillis)) {
             // The reports may be wrong, so the timeout only grows.
             timeoutMillis = Math.max(2 * timing.getTimeoutMillis(), FlowParameters.PROMISED_LATENCY_MILLIS);
         }
@@ -122,6 +124,18 @@ final class LossDetector {
                 reports.pollLinks(nowMillis);
             }
             if (nowMillis < reports.getWaitEndMillis()) {
+                return;
+            }
+        }
+        if (oldest != null
+                && link.isReady()
+                && !link.isOnTrial
+                && link.lateMillis <= oldest.sentMillis
+                && reports.isInQuorum(link, nowMillis)) {
+            // The link keeps its copies, and the dissenters get hedges until it has proved itself.
+            selector.recordLateCopy(oldest, nowMillis);
+            link.lateMillis = nowMillis;
+            if (nowMillis < computeDeadlineMillis(link, nowMillis)) {
                 return;
             }
         }

@@ -54,6 +54,10 @@ The last row costs time, and is kept. Without it, honest creators whose burst ha
 |---|---|
 | Votes leave with other packets, or 56 ms after the last flush | A delay of 13 ms doubled the writes among 22 validators, and the slow hosts fell behind for good. With 7 crashed, 35 ms gave a p50 of 897 ms and 55 ms gave 980 |
 | A creator waits for q confirmations, not q holders | It would save up to a round, but liars could then put the slowest honest pacer on the rounds' path. Not built |
+| A demand ends at a round, not after a time | With durations, liars could renew a short demand, and so keep every validator unsure whether the others still enforce it. A demand of 10 s also ended during mixed lies on hosts, and the second onset gave 4.6 s |
+| Relays to lagging peers cause no demand | At first they did, and every cold start on hosts staged for 60 s |
+| One unit counts for at most a quarter of the relay limit, and the line drains over several rounds | The first units after a demand had four rounds of envelopes. Peers fetched the largest from early recipients, which caused the next demand within 1 s |
+| A relay counts a quarter unless its recipient reports the creator for omitting it | On 300 Mbit/s, late honest copies caused demands without any liar, and votes then queued behind payloads: 7.0 s with 21 killed, against 4.1 s in release 0.4.0 |
 | Keys have 16 bytes | The creator picks both payloads, so 8 bytes need only 2^32 hashes |
 | Unstaged units get votes only after a restart, near a demand's start or in a stall | With votes at any time, unstaged units sent to 22 gave 12.9 s on hosts, because 21 validators fetched them within the round |
 | Unchecked signatures no longer pace rounds | Under an unattested flood, the slowest host's backlog took 172 ms of each round of 444 |
@@ -73,5 +77,7 @@ The last row costs time, and is kept. Without it, honest creators whose burst ha
 - **On links of 20 Mbit/s with the default unit limit, version 5 is slower than version 4 under a withheld flood,** which took 0.5 s there because those liars overflowed their windows and were never linked. One confirmed payload of 700 KB
   stops such a cluster for 1 to 2 s. Only a `max_unit_bytes` that suits the link bounds that.
 - A creator that restarts twice within 200 rounds, with full payloads staged each time, fills its peers' windows until the first ones expire.
+- A creator that stages an identical payload twice within 96 rounds can be taken for a reuser by a peer whose votes trail (by reading).
+- Liars can report every honest creator as a withholder. A lone busy one among idle ones then has one payload open at a time.
 - f liars can request each payload once from every honest validator, up to 32 MB/s.
 - A resent envelope is not compared with staged payloads, so more resends enter two units while staging is on.

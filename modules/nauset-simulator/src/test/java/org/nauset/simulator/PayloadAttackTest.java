@@ -53,7 +53,7 @@ class PayloadAttackTest {
         Map<String, Long> summary = TimedRunTest.measureLatency(
                 1,
                 7,
-                "--profile atlantic --warmup-seconds 1 --seconds 7 --payload-bytes 2000 --lie DEMAND_STAGING,SILENCE");
+                "--profile atlantic --warmup-seconds 1 --seconds 14 --payload-bytes 2000 --lie DEMAND_STAGING,SILENCE");
 
         assertThat(summary.get("worst_window_p99_ms")).isLessThan(PROMISED_P99_MILLIS);
         assertThat(summary.get("staged_units")).isBetween(100L, 5 * summary.get("blocks") * 9 / 10);

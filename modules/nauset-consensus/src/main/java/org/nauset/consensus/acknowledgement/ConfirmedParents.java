@@ -52,6 +52,9 @@ public final class ConfirmedParents implements ParentPolicy {
 
         boolean isFaulty(int creator);
 
+        /** True if peer says that creator omits it. */
+        boolean isReportedBy(int peer, int creator);
+
         /** False while this validator checks no envelope before it is ordered. */
         boolean isChecking();
 
@@ -240,7 +243,7 @@ public final class ConfirmedParents implements ParentPolicy {
             return payloads.createUnitMessage(peer, unit, strongParentDigests);
         }
         if (vote != null) {
-            mode.recordRelayedUnit(peer, unit, ++vote.relayedCount);
+            mode.recordRelayedUnit(peer, unit, ++vote.relayedCount, callbacks.isReportedBy(peer, vote.getCreator()));
         }
         return new UnitMessage(strongParentDigests, graph.loadUnit(unit));
     }
@@ -345,13 +348,13 @@ public final class ConfirmedParents implements ParentPolicy {
             releaseUnit(vote);
             return Long.MAX_VALUE;
         }
-        if (context.getNowMillis() >= vote.getQueryMillis()) {
+        if (context.getNowMillis() >= vote.getQueryMillis(stalls.isStalled())) {
             if (vote.isUnenforced || vote.getReference().round() <= restartRound) {
                 vote.startPacing(unitPacer);
             }
             vote.sendQuery(context.getNowMillis());
         }
-        return vote.getQueryMillis();
+        return vote.getQueryMillis(stalls.isStalled());
     }
 
     private final class StallListener implements StallTimer.Listener {

@@ -66,6 +66,10 @@ final class StallTimer {
         return hasDeferredUnits ? pollMillis : Long.MAX_VALUE;
     }
 
+    boolean isStalled() {
+        return context.getNowMillis() >= startMillis + RELEASE_MILLIS && graph.getQuorumRound() > quorumRound;
+    }
+
     /** The cheapest deferred units that filter accepts and that would complete the highest admitted quorum. */
     private List<UnitState> findNeededUnits(Predicate<UnitState> filter) {
         long round = graph.getQuorumRound();

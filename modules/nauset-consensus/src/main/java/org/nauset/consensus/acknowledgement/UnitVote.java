@@ -92,8 +92,9 @@ final class UnitVote implements PacedPayload {
         return isChecked || confirmation == StagedPayloads.Confirmation.CHECKED;
     }
 
-    long getQueryMillis() {
-        return queryMillis;
+    /** @param isUrgent true while a round may need the unit */
+    long getQueryMillis(boolean isUrgent) {
+        return isUrgent ? queryMillis - Math.max(0, queryIntervalMillis - MIN_QUERY_INTERVAL_MILLIS) : queryMillis;
     }
 
     /** The own vote will follow, unless the unit becomes linkable first. */

@@ -12,9 +12,11 @@ import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.VerifiedPayload;
 import org.nauset.consensus.port.EnvelopeQueue;
+import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.staging.PayloadCost;
 import org.nauset.consensus.staging.StagedPayloads;
 import org.nauset.consensus.staging.StagingLimits;
+import org.nauset.consensus.staging.StagingMode;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.Unit;
@@ -65,6 +67,9 @@ public final class PayloadStager extends PayloadSender {
         PacedBroadcast broadcast;
 
         long startMillis;
+        /** Staging has been demanded since it left the queue. */
+        boolean isDemanded;
+
         boolean isReady;
         boolean isSent;
         long queryMillis = Long.MAX_VALUE;
@@ -89,6 +94,7 @@ public final class PayloadStager extends PayloadSender {
     private final PayloadPipeline.Uplink uplink;
     private final EnvelopeQueue queue;
     private final StagedPayloads payloads;
+    private final StagingMode mode;
     private final Deque<Staged> stagedContents = new ArrayDeque<>();
 
     /** The key of the payload in the unit that is being signed, if peers have it. */
@@ -103,7 +109,12 @@ public final class PayloadStager extends PayloadSender {
     private long takeIntervalMillis;
 
     public PayloadStager(
-            CoreContext context, PayloadPipeline.Uplink uplink, EnvelopeQueue queue, StagedPayloads payloads) {
+            CoreContext context,
+            PayloadPipeline.Uplink uplink,
+            EnvelopeQueue queue,
+            StagedPayloads payloads,
+            StagingMode mode) {
+        this.mode = mode;
         this.queue = queue;
         this.context = context;
         this.uplink = uplink;
@@ -163,12 +174,13 @@ public final class PayloadStager extends PayloadSender {
         if (unit.isReserved()) {
             return UnitContent.EMPTY;
         }
+        boolean isDemanded = shouldStage();
         updateReadiness(unit.round());
         UnitContent content = pollReadyContent();
         if (unit.record() != null) {
-            stageContent(UnitContent.createForRecord(unit.record()), unit.round());
+            stageContent(UnitContent.createForRecord(unit.record()), unit.round(), isDemanded);
         } else if (!unit.isLimited() && shouldTakeContent()) {
-            stageContent(source.get(), unit.round());
+            stageContent(source.get(), unit.round(), isDemanded);
         }
         return content.isEmpty() ? pollReadyContent() : content;
     }
@@ -181,7 +193,7 @@ public final class PayloadStager extends PayloadSender {
                         unitKey == null ? new UnitMessage(List.of(), unit) : new StagedUnit(List.of(), unit, unitKey));
         boolean hasPayload = false;
         for (Staged staged : stagedContents) {
-            if (staged.payload != null && staged.key == null) {
+            if (staged.payload != null && staged.key == null && mustSendAhead(staged)) {
                 hasPayload = true;
                 startTransfer(staged, staged.payload);
             }
@@ -189,6 +201,17 @@ public final class PayloadStager extends PayloadSender {
         if (!hasPayload) {
             sendProbeIfDue(unitKey == null ? unit.payload().getLength() : 0);
         }
+    }
+
+    /** While this is false, contents that have not been sent ahead enter their units unconfirmed, and the line shrinks to nothing. */
+    boolean shouldStage() {
+        ParentOverride override = context.ports().parentOverride();
+        return override.ignoresAcknowledgements() ? override.stagesPayloads() : mode.shouldStage();
+    }
+
+    private boolean mustSendAhead(Staged staged) {
+        staged.isDemanded |= shouldStage();
+        return staged.isDemanded;
     }
 
     private void updateReadiness(long round) {
@@ -211,7 +234,7 @@ public final class PayloadStager extends PayloadSender {
 
     private UnitContent pollReadyContent() {
         Staged staged = stagedContents.peek();
-        if (staged == null || !staged.isReady) {
+        if (staged == null || !(staged.isReady || !mustSendAhead(staged))) {
             return UnitContent.EMPTY;
         }
         stagedContents.remove();
@@ -224,6 +247,13 @@ public final class PayloadStager extends PayloadSender {
      * the next ones, unless payloads are too full for that.
      */
     private boolean shouldTakeContent() {
+        if (!shouldStage()) {
+            // In every second unit. One content with the envelopes of the whole line would be a burst that peers fetch
+            // from each other.
+            return unitCount % 2 == 0
+                    && !stagedContents.isEmpty()
+                    && stagedContents.size() < StagingLimits.OWN_WINDOW_SIZE;
+        }
         if (stagedContents.isEmpty()) {
             return true;
         }
@@ -237,7 +267,7 @@ public final class PayloadStager extends PayloadSender {
                 && (stagedContents.size() < neededCount || limits.computeFraction(stagedContents.getLast().cost) > 0.5);
     }
 
-    private void stageContent(UnitContent content, long round) {
+    private void stageContent(UnitContent content, long round, boolean isDemanded) {
         takeIntervalMillis = context.getNowMillis() - takenMillis;
         takenMillis = context.getNowMillis();
         if (!content.isEmpty()) {
@@ -254,7 +284,9 @@ public final class PayloadStager extends PayloadSender {
                 // It measures no confirmation, so the delay of an earlier payload would keep the line long.
                 delayUnitCount = Math.min(delayUnitCount, INITIAL_DELAY_UNIT_COUNT);
             }
-            stagedContents.add(new Staged(content, round, unitCount, cost, isSentAhead ? payload : null));
+            Staged staged = new Staged(content, round, unitCount, cost, isSentAhead ? payload : null);
+            staged.isDemanded = isDemanded;
+            stagedContents.add(staged);
         }
     }
 

@@ -1,24 +1,17 @@
 package org.nauset.consensus.creation;
 
 import java.util.function.Supplier;
-import org.nauset.consensus.context.CoreContext;
-import org.nauset.consensus.port.ParentOverride;
-import org.nauset.consensus.staging.StagingMode;
 import org.nauset.protocol.unit.Unit;
 
-/** From protocol version 5 on, stages payloads while that is demanded. Each sender finishes its contents before the other takes any. */
+/** From protocol version 5 on, stages payloads while that is demanded. Contents keep their order across a change. */
 public final class PayloadSwitch extends PayloadSender {
-    private final CoreContext context;
-    private final StagingMode mode;
     private final PayloadPipeline pipeline;
     private final PayloadStager stager;
 
     /** The sender of the newest own unit. */
     private PayloadSender current;
 
-    public PayloadSwitch(CoreContext context, StagingMode mode, PayloadPipeline pipeline, PayloadStager stager) {
-        this.context = context;
-        this.mode = mode;
+    public PayloadSwitch(PayloadPipeline pipeline, PayloadStager stager) {
         this.pipeline = pipeline;
         this.stager = stager;
         current = pipeline;
@@ -36,7 +29,8 @@ public final class PayloadSwitch extends PayloadSender {
 
     @Override
     public void requeueContents() {
-        current.requeueContents();
+        pipeline.requeueContents();
+        stager.requeueContents();
     }
 
     @Override
@@ -46,18 +40,18 @@ public final class PayloadSwitch extends PayloadSender {
 
     @Override
     int countStagedContents() {
-        return current.countStagedContents();
+        return pipeline.countStagedContents() + stager.countStagedContents();
     }
 
     @Override
     UnitContent selectContent(NextUnit unit, Supplier<UnitContent> source) {
-        ParentOverride override = context.ports().parentOverride();
-        boolean shouldStage = override.ignoresAcknowledgements() ? override.stagesPayloads() : mode.shouldStage();
-        PayloadSender selected = shouldStage ? stager : pipeline;
-        if (current.countStagedContents() == 0) {
-            current = selected;
+        boolean shouldStage = stager.shouldStage();
+        current = shouldStage || stager.countStagedContents() > 0 ? stager : pipeline;
+        if (current.equals(pipeline)) {
+            return pipeline.selectContent(unit, source);
         }
-        return current.selectContent(unit, current.equals(selected) ? source : () -> UnitContent.EMPTY);
+        // A pipelined payload is staged too, because its unit could come after the grace rounds.
+        return stager.selectContent(unit, pipeline.countStagedContents() > 0 ? pipeline::removeContent : source);
     }
 
     @Override

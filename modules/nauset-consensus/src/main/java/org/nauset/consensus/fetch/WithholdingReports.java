@@ -32,6 +32,10 @@ public final class WithholdingReports {
         return 2 * reportCounts[creator] > reports.length && creator != context.getOwnIndex();
     }
 
+    public boolean isReportedBy(int peer, int creator) {
+        return reports[peer].get(creator);
+    }
+
     public void handleReport(int peer, WithholdingReport report) {
         BitSet creators = report.creators().get(0, reports.length);
         reports[peer].stream().forEach(creator -> reportCounts[creator]--);

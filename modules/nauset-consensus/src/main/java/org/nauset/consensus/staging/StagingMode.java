@@ -22,22 +22,22 @@ public final class StagingMode {
     /** Current validators begin to enforce staging about so many rounds apart. Each further round would let withholding continue. */
     private static final int START_SKEW_ROUNDS = 1;
 
-    /** A demand is repeated when it has grown by this time, which exceeds a message's delay, so repetitions end. */
-    private static final long MIN_EXTENSION_MILLIS = 1000;
+    /**
+     * A followed demand lasts at least so many rounds, and ends at a multiple of them. So liars cannot keep the validators near a start,
+     * where they may disagree, and repetitions of a demand converge.
+     */
+    private static final int STEP_ROUNDS = 64;
 
-    /** Validators stop enforcing staging at most this time apart. */
-    private static final long END_SKEW_MILLIS = 2 * MIN_EXTENSION_MILLIS;
+    /** Slow peers and honest bursts can cause an own demand too, so the first one is short. */
+    private static final long MIN_OWN_DEMAND_ROUNDS = 2 * STEP_ROUNDS;
 
-    /** Honest bursts cause such a demand too, and a flood that resumes after it passes only one burst of the pacer. */
-    private static final int VOLUME_DEMAND_MILLIS = 10_000;
+    /** Each resumption of an attack delays a few rounds, so a demand that soon follows another lasts so many times as long. */
+    private static final int REPETITION_FACTOR = 4;
 
-    /** Slow peers can cause such a demand too. Each resumption of withholding delays a few rounds, so a repeated demand lasts longer. */
-    private static final int MIN_RELAY_DEMAND_MILLIS = 8000;
+    private static final long REPETITION_ROUNDS = 1024;
 
-    private static final int RELAY_DEMAND_FACTOR = 4;
-
-    /** A demand counts as repeated up to this time after the previous one's end. */
-    private static final long REPETITION_MILLIS = 300_000;
+    /** About an hour. */
+    private static final long MAX_DEMAND_ROUNDS = 65_536;
 
     /** A peer whose own units are further behind fetches what is still on its way, which is no evidence of withholding. */
     private static final int CURRENT_PEER_ROUNDS = 2;
@@ -51,6 +51,12 @@ public final class StagingMode {
     /** A peer that needs older units lags, which is no evidence of withholding. */
     private static final int RECENT_ROUND_COUNT = 4;
 
+    /** It takes more units to cause a demand. The last recipients of an honest creator's large unit fetch it too. */
+    private static final int TOLERATED_UNIT_COUNT = 4;
+
+    /** On narrow links, peers often fetch a unit whose copy is only late. Staging would slow those further, so such a relay counts less. */
+    private static final int LATE_COPY_DIVISOR = 4;
+
     private static final int WITHHELD_COPY_COUNT = 3;
 
     private final CoreContext context;
@@ -62,12 +68,16 @@ public final class StagingMode {
     /** The same for units that the pacer could not pass in time. */
     private final long[] excessRounds;
 
-    private long endMillis;
-    private long sentEndMillis;
+    /** Staging is enforced for the rounds from firstRound to below endRound. */
     private long firstRound;
+
+    private long endRound;
+    private long sentEndRound;
+
+    /** How long that period lasts if this validator finds a cause of its own. */
+    private long ownDemandRounds = MIN_OWN_DEMAND_ROUNDS;
+
     private long relayDebtBytes;
-    private int relayDemandMillis;
-    private long repetitionEndMillis = Long.MIN_VALUE;
 
     public StagingMode(CoreContext context, UnitGraph graph) {
         this.context = context;
@@ -75,26 +85,25 @@ public final class StagingMode {
         withheldRounds = new long[context.getValidatorCount()];
         Arrays.fill(withheldRounds, Long.MIN_VALUE);
         excessRounds = withheldRounds.clone();
-        endMillis = context.getNowMillis() - END_SKEW_MILLIS;
-        sentEndMillis = endMillis;
     }
 
     /** True if the own payloads must be staged. */
     public boolean shouldStage() {
-        return context.getNowMillis() < endMillis + END_SKEW_MILLIS;
+        return isActive();
     }
 
-    /** True if unit is linkable only after a confirmation. */
+    /** True if unit is linkable only after a confirmation. That includes older units that a liar reveals late. */
     public boolean isEnforced(UnitReference unit) {
-        return isActive()
+        return unit.round() < endRound
                 && (unit.round() >= firstRound
+                        || (isActive() && getReachedRound() > firstRound + START_SKEW_ROUNDS)
                         || isWithholder(unit.creator())
                         || isRecent(excessRounds[unit.creator()]));
     }
 
     /** True if every honest validator enforces staging for unit, so none has linked it without a confirmation. */
     public boolean isEnforcedEverywhere(UnitReference unit) {
-        return context.getNowMillis() < endMillis - END_SKEW_MILLIS && unit.round() >= firstRound + START_SKEW_ROUNDS;
+        return unit.round() < endRound && unit.round() >= firstRound + START_SKEW_ROUNDS;
     }
 
     /** True if this validator was one of the few recipients of a unit of creator when the demand began. It gives that no grace round. */
@@ -103,18 +112,18 @@ public final class StagingMode {
     }
 
     public void handleDemand(StagingDemand demand) {
-        extendDemand(demand.durationMillis());
+        extendDemand(demand.endRound());
     }
 
     public void handlePeerConnected(int peer) {
         if (isActive()) {
-            context.ports().network().send(peer, createDemand());
+            context.ports().network().send(peer, new StagingDemand(endRound));
         }
     }
 
     /** Unstaged units have exceeded what the pacer passes. */
     public void recordExcessVolume() {
-        extendDemand(VOLUME_DEMAND_MILLIS);
+        demandStaging("units exceed what the pacer passes");
     }
 
     /** The unit was part of that excess, so its creator gets no grace round. */
@@ -126,8 +135,12 @@ public final class StagingMode {
         relayDebtBytes = Math.max(0, relayDebtBytes - unit.getPayloadBytes() / LOAD_PER_RELAYED_BYTE);
     }
 
-    /** This validator sends peer the payload of unit, which it has linked without a confirmation, for the copyCount-th time. */
-    public void recordRelayedUnit(int peer, AdmittedUnit unit, int copyCount) {
+    /**
+     * This validator sends peer the payload of unit, which it has linked without a confirmation, for the copyCount-th time.
+     *
+     * @param isReported true if peer says that the creator omits it
+     */
+    public void recordRelayedUnit(int peer, AdmittedUnit unit, int copyCount, boolean isReported) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
         if (reference.round() < graph.getQuorumRound() - RECENT_ROUND_COUNT
@@ -138,20 +151,11 @@ public final class StagingMode {
         if (copyCount >= WITHHELD_COPY_COUNT) {
             withheldRounds[creator] = Math.max(withheldRounds[creator], reference.round());
         }
-        if (isActive()) {
-            return;
-        }
-        relayDebtBytes += unit.getPayloadBytes();
-        if (relayDebtBytes > MAX_RELAY_DEBT_BYTES * withheldRounds.length) {
-            relayDemandMillis = context.getNowMillis() < repetitionEndMillis
-                    ? Math.min(RELAY_DEMAND_FACTOR * relayDemandMillis, StagingDemand.MAX_DURATION_MILLIS)
-                    : MIN_RELAY_DEMAND_MILLIS;
-            repetitionEndMillis = context.getNowMillis() + relayDemandMillis + REPETITION_MILLIS;
-            LOGGER.info(
-                    "peers lack recent units, of which this validator has relayed excessBytes={}; payloads are staged for durationMillis={}",
-                    relayDebtBytes,
-                    relayDemandMillis);
-            extendDemand(relayDemandMillis);
+        long maxDebtBytes = MAX_RELAY_DEBT_BYTES * withheldRounds.length;
+        long uncountedBytes = maxDebtBytes / TOLERATED_UNIT_COUNT - (copyCount - 1L) * unit.getPayloadBytes();
+        relayDebtBytes += Math.clamp(uncountedBytes, 0, unit.getPayloadBytes()) / (isReported ? 1 : LATE_COPY_DIVISOR);
+        if (relayDebtBytes > maxDebtBytes) {
+            demandStaging("this validator relays units that many peers lack");
             relayDebtBytes = 0;
         }
     }
@@ -159,11 +163,11 @@ public final class StagingMode {
     /** Call in every step. */
     public void sendDemandIfDue() {
         if (context.ports().parentOverride().demandsStaging()) {
-            recordExcessVolume();
+            extendDemand(getReachedRound() + STEP_ROUNDS);
         }
-        if (isActive() && endMillis > sentEndMillis + MIN_EXTENSION_MILLIS) {
-            sentEndMillis = endMillis;
-            context.outbox().broadcast(createDemand());
+        if (endRound > sentEndRound) {
+            sentEndRound = endRound;
+            context.outbox().broadcast(new StagingDemand(endRound));
         }
     }
 
@@ -172,18 +176,35 @@ public final class StagingMode {
     }
 
     private boolean isActive() {
-        return context.getNowMillis() < endMillis;
+        return getReachedRound() < endRound;
     }
 
-    private StagingDemand createDemand() {
-        return new StagingDemand(Math.clamp(endMillis - context.getNowMillis(), 0, StagingDemand.MAX_DURATION_MILLIS));
+    private long getReachedRound() {
+        return Math.max(graph.getQuorumRound(), graph.getCertifiedHeight());
     }
 
-    private void extendDemand(int durationMillis) {
-        long nowMillis = context.getNowMillis();
-        if (!isActive()) {
-            firstRound = graph.getQuorumRound() + GRACE_ROUND_COUNT + 1;
+    private void demandStaging(String cause) {
+        long previousEndRound = endRound;
+        extendDemand(getReachedRound() + GRACE_ROUND_COUNT + 1);
+        extendDemand(firstRound + ownDemandRounds);
+        if (endRound > previousEndRound) {
+            LOGGER.info("{}; payloads are staged until endRound={}", cause, endRound);
         }
-        endMillis = Math.max(endMillis, nowMillis + durationMillis);
+    }
+
+    private void extendDemand(long demandedRound) {
+        long reachedRound = getReachedRound();
+        if (demandedRound <= Math.max(endRound, reachedRound)) {
+            return;
+        }
+        // Otherwise creators may already have stopped staging.
+        if (endRound <= reachedRound + GRACE_ROUND_COUNT) {
+            ownDemandRounds = endRound > 0 && reachedRound < endRound + REPETITION_ROUNDS
+                    ? Math.clamp(REPETITION_FACTOR * (endRound - firstRound), MIN_OWN_DEMAND_ROUNDS, MAX_DEMAND_ROUNDS)
+                    : MIN_OWN_DEMAND_ROUNDS;
+            firstRound = reachedRound + GRACE_ROUND_COUNT + 1;
+        }
+        long round = Math.clamp(demandedRound, reachedRound + STEP_ROUNDS, reachedRound + 2 * MAX_DEMAND_ROUNDS);
+        endRound = Math.max(endRound, Math.ceilDiv(round, STEP_ROUNDS) * STEP_ROUNDS);
     }
 }

@@ -40,7 +40,8 @@ public final class Adversary {
     private final Random random;
     private final Queue<Envelope> withheldEnvelopes = EvictingQueue.create(StaleEnvelopesBehavior.MAX_WITHHELD_COUNT);
     private List<ScheduledBehavior> behaviors = List.of();
-    private double demandEndSeconds = Double.NEGATIVE_INFINITY;
+    private long demandEndRound;
+    private long certifiedHeight;
 
     /**
      * The arguments name validators by member index. The adversary lies in the epoch of cluster.
@@ -101,6 +102,7 @@ public final class Adversary {
                 new LyingEnvelopeQueue(ports.envelopes(), this::listActiveBehaviors),
                 block -> {
                     ports.blockListener().handleCertifiedBlock(block);
+                    certifiedHeight = block.checkpoint().header().height();
                     behaviors.forEach(behavior -> behavior.behavior().observeBlock(block));
                 },
                 new LyingParentOverride(ports.parentOverride(), this::listActiveBehaviors, this::isStagingDemanded));
@@ -116,8 +118,8 @@ public final class Adversary {
     }
 
     public void observeMessage(int peer, VerifiedMessage message) {
-        if (message.getMessage() instanceof StagingDemand(int durationMillis)) {
-            demandEndSeconds = Math.max(demandEndSeconds, faultTimeSeconds.getAsDouble() + durationMillis / 1000.0);
+        if (message.getMessage() instanceof StagingDemand(long endRound)) {
+            demandEndRound = Math.max(demandEndRound, endRound);
         }
         listActiveBehaviors().forEach(behavior -> behavior.observeMessage(peer, message));
     }
@@ -140,7 +142,7 @@ public final class Adversary {
 
     /** Two lies need staged payloads, whatever the honest validators demand. */
     private boolean isStagingDemanded() {
-        return faultTimeSeconds.getAsDouble() < demandEndSeconds
+        return certifiedHeight < demandEndRound
                 || isActive(FaultAction.WITHHOLD_PAYLOADS)
                 || isActive(FaultAction.EQUIVOCATE_PAYLOADS);
     }
@@ -240,7 +242,7 @@ public final class Adversary {
                         context, SignatureFloodBehavior.createFullUnitFlood(context, member, fault.unitBytes()));
             case FALSE_PAYLOAD_HINTS -> new FalsePayloadHintsBehavior(context);
             case SKIP_STAGING -> new SkipStagingBehavior(context);
-            case DEMAND_STAGING -> new DemandStagingBehavior(context, fault, faultTimeSeconds);
+            case DEMAND_STAGING -> new DemandStagingBehavior(context);
             case FALSE_REPORTS -> new FalseReportsBehavior(context);
             case SHORT_DEMANDS -> new ShortDemandsBehavior(context, fault, faultTimeSeconds);
             case SILENCE -> new SilenceBehavior(context);

@@ -1,46 +1,45 @@
 package org.nauset.simulator.adversary;
 
 import java.util.List;
-import java.util.function.DoubleSupplier;
+import org.nauset.consensus.message.StagedUnit;
 import org.nauset.consensus.message.StagingDemand;
-import org.nauset.simulator.scenario.Fault;
+import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.VerifiedMessage;
 
 /** Switches staging on and lets it expire, again and again. Each demand is as short as possible, and reaches one honest validator. */
 final class DemandStagingBehavior implements ByzantineBehavior {
-    private static final int DEMAND_MILLIS = 3000;
-    /** Each slot lasts one demand. So every third demand arrives just as the previous one expires. */
-    private static final List<Boolean> IS_DEMANDED_BY_SLOT = List.of(true, false, true, true, false);
-
-    private static final long POLL_INTERVAL_MILLIS = 10;
+    /** From the end of one demand to the next. A negative gap makes that arrive just before the end. */
+    private static final List<Integer> GAP_ROUNDS = List.of(-4, 40, -2, 1);
 
     private final AdversaryContext context;
-    private final Fault fault;
-    private final DoubleSupplier faultTimeSeconds;
     private final List<Integer> honestPeers;
-    private long nextSlotIndex;
+    private long nextRound;
+    private int demandCount;
 
-    DemandStagingBehavior(AdversaryContext context, Fault fault, DoubleSupplier faultTimeSeconds) {
+    DemandStagingBehavior(AdversaryContext context) {
         this.context = context;
-        this.fault = fault;
-        this.faultTimeSeconds = faultTimeSeconds;
         honestPeers = context.listHonestPeers();
     }
 
     @Override
-    public long runStep() {
-        long slotIndex = (long) (1000 * (faultTimeSeconds.getAsDouble() - fault.atSeconds()) / DEMAND_MILLIS);
-        if (slotIndex >= nextSlotIndex
-                && context.cluster().getCommittee().getRules().hasStagedPayloads()) {
-            nextSlotIndex = slotIndex + 1;
-            if (IS_DEMANDED_BY_SLOT.get(Math.floorMod(slotIndex, IS_DEMANDED_BY_SLOT.size()))) {
-                context.countLie("staging_demands");
-                context.ports()
-                        .network()
-                        .send(
-                                honestPeers.get(Math.floorMod(slotIndex, honestPeers.size())),
-                                new StagingDemand(DEMAND_MILLIS));
-            }
+    public void observeMessage(int peer, VerifiedMessage message) {
+        if (message.getMessage() instanceof StagingDemand(long endRound)) {
+            nextRound = Math.max(nextRound, endRound + GAP_ROUNDS.get(demandCount % GAP_ROUNDS.size()));
         }
-        return context.getNowMillis() + POLL_INTERVAL_MILLIS;
+        long round = switch (message.getMessage()) {
+            case UnitMessage unit -> unit.unit().getHeader().round();
+            case StagedUnit unit -> unit.header().getHeader().round();
+            default -> -1;
+        };
+        if (round >= nextRound
+                && !context.isColluder(peer)
+                && context.cluster().getCommittee().getRules().hasStagedPayloads()) {
+            long endRound = round + GAP_ROUNDS.size() + 1;
+            nextRound = endRound;
+            context.countLie("staging_demands");
+            context.ports()
+                    .network()
+                    .send(honestPeers.get(demandCount++ % honestPeers.size()), new StagingDemand(endRound));
+        }
     }
 }

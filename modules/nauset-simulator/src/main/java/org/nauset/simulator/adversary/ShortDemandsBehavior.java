@@ -2,6 +2,8 @@ package org.nauset.simulator.adversary;
 
 import java.util.function.DoubleSupplier;
 import org.nauset.consensus.message.StagingDemand;
+import org.nauset.consensus.port.CoreSettings;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.simulator.scenario.Fault;
 
@@ -13,9 +15,13 @@ final class ShortDemandsBehavior implements ByzantineBehavior {
     private static final int PHASE_SECONDS = 4;
     private static final int GAP_MILLIS = 10;
 
+    /** From the certified height to the newest round. */
+    private static final int ORDERING_ROUNDS = 4;
+
     private final AdversaryContext context;
     private final Fault fault;
     private final DoubleSupplier faultTimeSeconds;
+    private long certifiedHeight;
     private long dueMillis = Long.MIN_VALUE;
 
     ShortDemandsBehavior(AdversaryContext context, Fault fault, DoubleSupplier faultTimeSeconds) {
@@ -25,6 +31,11 @@ final class ShortDemandsBehavior implements ByzantineBehavior {
     }
 
     /** One liar sends them, because the demands of several would close the gaps. */
+    @Override
+    public void observeBlock(CertifiedBlock block) {
+        certifiedHeight = block.checkpoint().header().height();
+    }
+
     @Override
     public long runStep() {
         Committee committee = context.cluster().getCommittee();
@@ -37,7 +48,11 @@ final class ShortDemandsBehavior implements ByzantineBehavior {
                     (faultTimeSeconds.getAsDouble() - fault.atSeconds()) % (2 * PHASE_SECONDS) < PHASE_SECONDS;
             dueMillis = context.getNowMillis() + GAP_MILLIS + (overlaps ? fault.delayMs() / 3 : fault.delayMs());
             context.countLie("short_demands");
-            context.ports().network().broadcast(new StagingDemand(fault.delayMs()));
+            context.ports()
+                    .network()
+                    .broadcast(new StagingDemand(certifiedHeight
+                            + ORDERING_ROUNDS
+                            + fault.delayMs() / CoreSettings.DEFAULT_ROUND_INTERVAL_MILLIS));
         }
         return dueMillis;
     }

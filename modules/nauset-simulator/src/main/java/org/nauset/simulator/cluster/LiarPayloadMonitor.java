@@ -35,10 +35,11 @@ final class LiarPayloadMonitor implements CoreTracer {
     /** A validator that is further behind has no windows. */
     private static final int MAX_LAG_HEIGHTS = 4;
 
-    /** The rounds after its first demand, and the time before the end of its last one, in which a core may link unconfirmed units. */
+    /** The rounds after its first demand in which a core may link unconfirmed units. */
     private static final int START_GRACE_ROUNDS = 20;
 
-    private static final long END_GRACE_MICROS = 2_100_000;
+    /** A demand that is extended later than this before its end begins again. */
+    private static final int EXTENSION_ROUNDS = 8;
 
     private record Charge(double size, long admittedHeight, long admittedMicros) {}
 
@@ -52,7 +53,7 @@ final class LiarPayloadMonitor implements CoreTracer {
     /** The admitted units that are not small, and that no staged payload can release. Oldest first. */
     private final SequencedMap<UnitReference, Charge> unstagedUnits = new LinkedHashMap<>();
 
-    private long demandEndMicros = -1;
+    private long demandEndRound;
     /** 0 until the first admission after the demand has begun. */
     private long firstEnforcedRound;
 
@@ -73,11 +74,12 @@ final class LiarPayloadMonitor implements CoreTracer {
 
     /** The core has sent this demand. */
     void recordDemand(StagingDemand demand) {
-        long nowMicros = cluster.context.getNowMicros();
-        if (nowMicros >= demandEndMicros - EventScheduler.MICROS_PER_MILLI) {
+        CoreStatus current = status.get();
+        if (current == null
+                || Math.max(current.quorumRound(), current.certifiedHeight()) + EXTENSION_ROUNDS >= demandEndRound) {
             firstEnforcedRound = 0;
         }
-        demandEndMicros = nowMicros + demand.durationMillis() * EventScheduler.MICROS_PER_MILLI;
+        demandEndRound = demand.endRound();
     }
 
     @Override
@@ -104,7 +106,7 @@ final class LiarPayloadMonitor implements CoreTracer {
             firstEnforcedRound = Math.max(current.quorumRound(), unit.round()) + START_GRACE_ROUNDS;
         }
         if (unit.round() < firstEnforcedRound
-                || cluster.context.getNowMicros() >= demandEndMicros - END_GRACE_MICROS
+                || unit.round() >= demandEndRound
                 || parameters.gcDepth() < MIN_GC_DEPTH
                 || limits.isSmall(cost)
                 || cluster.ledger.getHonestHeight() > current.decidedHeight() + MAX_LAG_HEIGHTS

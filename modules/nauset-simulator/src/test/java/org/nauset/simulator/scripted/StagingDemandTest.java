@@ -2,18 +2,22 @@ package org.nauset.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 
@@ -40,15 +44,18 @@ class StagingDemandTest {
         assertThat(cluster.getEventCount("staged_units")).isZero();
     }
 
-    /** A message takes 60 ms, so a round that waited for a relay would take 120 ms. */
+    /** A message takes 60 ms, so a round that waited for a relay would take 120 ms. Without reports, only the demand ends that. */
     @Test
     void unitsThatOnlyOneValidatorGetsStopBeingRelayed() {
-        startCluster(script -> script.delayModel = (_, _) -> 60_000);
+        startCluster(script -> {
+            script.validatorCount = 16;
+            script.delayModel = (_, _) -> 60_000;
+        });
         List<Integer> creators = cluster.listRunningIndexes();
         cluster.runByteLoad(1000, 3000, creators);
-        cluster.dropDeliveries(
-                delivery -> delivery.sender() >= 5 && delivery.recipient() % 5 > 0 && delivery.recipient() < 5);
-        cluster.runByteLoad(2000, 3000, creators);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof WithholdingReport
+                || (delivery.sender() >= 11 && delivery.recipient() > 0 && delivery.recipient() < 11));
+        cluster.runByteLoad(2500, 3000, creators);
         long round = cluster.getStatus(1).quorumRound();
         long[] relayedBytes = {0};
         cluster.observeDeliveries(delivery -> {
@@ -63,6 +70,23 @@ class StagingDemandTest {
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
         assertThat(relayedBytes[0]).isZero();
         assertThat(cluster.getStatus(1).quorumRound() - round).isGreaterThan(45);
+    }
+
+    /** The copies of the large unit take 300 ms to reach five validators, which fetch it from the sixth. */
+    @Test
+    void oneLargeUnitThatArrivesLateCausesNoDemand() {
+        startCluster(_ -> {});
+        cluster.waitForHeight(5);
+        cluster.delayDeliveries(delivery -> delivery.sender() == 0 && delivery.recipient() > 1 ? 300 : 0);
+        String[] payloads = Collections.nCopies(60, "x".repeat(1000)).toArray(String[]::new);
+
+        IntStream.range(0, 3)
+                .forEach(index -> cluster.submitEnvelope(0, cluster.signInstructions(60L * index, payloads)));
+        cluster.runFor(1000);
+
+        assertThat(cluster.getStatus(2).nextPosition()).isEqualTo(180);
+        assertThat(cluster.getStatus(2).fetchRequestCount()).isPositive();
+        assertThat(demandingIndexes).isEmpty();
     }
 
     /** Each of the liars' units has 512 signatures, and the pacer passes 10,000 a second. */
@@ -85,25 +109,61 @@ class StagingDemandTest {
 
     /** Otherwise validator 0 would wait for confirmations of units that nobody stages. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 1500, 3000})
-    void demandToOneValidatorReachesAllSlowsNoRoundAndEnds(int durationMillis) {
+    @ValueSource(ints = {2, 70})
+    void demandToOneValidatorReachesAllSlowsNoRoundAndEnds(int roundCount) {
         startCluster(script -> script.byzantineIndexes = List.of(5, 6));
         cluster.runByteLoad(500, 2000, HONEST_INDEXES);
         long round = cluster.getStatus(0).quorumRound();
 
         for (int count = 0; count < 10; count++) {
-            cluster.getByzantinePeer(6).network.send(0, new StagingDemand(durationMillis));
+            long endRound = cluster.getStatus(0).quorumRound() + roundCount;
+            cluster.getByzantinePeer(6).network.send(0, new StagingDemand(endRound));
             cluster.runByteLoad(300, 2000, HONEST_INDEXES);
         }
 
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
         assertThat(cluster.getStatus(0).quorumRound() - round).isGreaterThan(55);
-        cluster.runByteLoad(durationMillis + 3000, 2000, HONEST_INDEXES);
+        cluster.runByteLoad(7500, 2000, HONEST_INDEXES);
         long stagedCount = cluster.getEventCount("staged_units");
         cluster.runByteLoad(500, 2000, HONEST_INDEXES);
         assertThat(cluster.getEventCount("staged_units")).isPositive().isEqualTo(stagedCount);
         cluster.runFor(500);
-        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(2L * (7000 + durationMillis / 10 * 10));
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(2 * 11_500);
+    }
+
+    /** No validator can be left where it enforces staging, but does not know whether the others do. */
+    @Test
+    void shortestDemandsLeaveNoUnstagedUnitLinkable() {
+        startCluster(script -> script.byzantineIndexes = List.of(5, 6));
+        ByzantinePeer liar = cluster.getByzantinePeer(6);
+        cluster.waitForHeight(3);
+        for (int count = 0; count < 10; count++) {
+            liar.network.broadcast(new StagingDemand(cluster.getStatus(0).quorumRound() + 2));
+            cluster.runFor(50);
+        }
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof WithholdingReport);
+
+        UnitMessage unit = signLargeUnit(liar);
+        liar.network.broadcast(unit);
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isZero();
+    }
+
+    @Test
+    void unitFromBeforeTheDemandThatArrivesLaterIsNotLinked() {
+        startCluster(script -> script.byzantineIndexes = List.of(5, 6));
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof WithholdingReport);
+        ByzantinePeer liar = cluster.getByzantinePeer(6);
+        cluster.waitForHeight(3);
+        UnitMessage unit = signLargeUnit(liar);
+        liar.network.broadcast(new StagingDemand(1000));
+        cluster.waitForHeight(20);
+
+        liar.network.send(0, unit);
+
+        assertThat(ScriptedCluster.findOrderingHeight(cluster.waitForIdenticalBlocks(12), unit))
+                .isZero();
     }
 
     @Test
@@ -121,6 +181,14 @@ class StagingDemandTest {
 
         assertThat(cluster.getEventCount("staged_units")).isPositive();
         assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(500);
+    }
+
+    private UnitMessage signLargeUnit(ByzantinePeer liar) {
+        String[] payloads = Collections.nCopies(10, "x".repeat(1000)).toArray(String[]::new);
+        UnitMessage unit = liar.signUnit(
+                cluster.pauseRounds(), UnitPayload.encode(List.of(cluster.signInstructions(0, payloads))));
+        cluster.resumeRounds();
+        return unit;
     }
 
     private void startCluster(Consumer<ClusterScript> customizer) {

@@ -34,7 +34,11 @@ reports were chosen for the worst case, and because large withheld units are the
 
 - **Batching the relays** saves a third of the writes, but second-hand relays are what makes changing recipients bearable.
 - **Avoiding a creator on own evidence** makes everyone but the recipient avoid it. They then wait for the recipient, whose unit has all the withheld parents.
-- **A wait of 80 ms** for a quorum without reported creators often expired, after which their units were linked without relays: 136 ms per block among 64. The wait ends with the honest quorum anyway, so it is now 400 ms.
+- **A wait of 80 ms** for a quorum without reported creators often expired, after which their units were linked without relays: 136 ms per block among 64. The wait ends with the honest quorum anyway, so it became 400 ms, as in the tables.
+- **A recipient skipped rounds.** It waited for the honest quorum of one round, then saw the next completed by withheld units, and signed above it. That round then lacked its unit, so everyone
+  needed the liars' units, with all their unlinked ancestors. On hosts, 60 KB to three gave seven stalls of 1 to 3.2 s and a window of 12.7 s, against 6.8 s without reports. The simulator's recipients were too fast to show it.
+  A recipient now steps back to the round that its peers need. The wait is 1,500 ms, because linking costs more than any usual pause, and it is skipped if the awaited creators are disconnected or have passed the round.
+  Simulated with three recipients at half the speed and pauses of 300 ms: 165; 1,396, against 154; 1,245 with silence. The recipient that is four times slower: 102; 4,065.
 - **Any gap as evidence** also reported a creator that had merely been down. A unit in the gap must now be known.
 - Sending a withheld parent along with the own unit was not built: with many recipients, each validator would verify up to f² copies per round.
 

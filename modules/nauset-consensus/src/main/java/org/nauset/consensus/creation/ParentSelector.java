@@ -25,8 +25,13 @@ public final class ParentSelector {
     /** q honest validators never need an avoided unit, so this expires only while more than f are faulty or cut off. */
     private static final long PARENT_TIMEOUT_MILLIS = 3000;
 
-    /** Longer than a round of exactly q validators. It expires only if one of those has just failed, or is itself reported. */
-    private static final long DELIVERED_PARENTS_TIMEOUT_MILLIS = 400;
+    /**
+     * Longer than a pause of one of exactly q validators, because a single link makes every peer fetch all earlier withheld units. It
+     * expires only if one of those validators has just failed, or is itself reported.
+     */
+    private static final long DELIVERED_PARENTS_TIMEOUT_MILLIS = 1500;
+
+    private static final int MAX_STEP_BACK_ROUNDS = 3;
 
     private final CoreContext context;
     private final UnitGraph graph;
@@ -74,6 +79,9 @@ public final class ParentSelector {
      */
     long selectParentRound(long lastSignedRound) {
         long round = getQuorumRound();
+        if (needsWithheldUnits(round)) {
+            return selectRoundWithoutWithheldUnits(round, lastSignedRound);
+        }
         return round > Math.max(lastSignedRound, graph.getCertifiedHeight() + 1)
                         && listPreferredUnits(round).size() < quorumSize
                         && listPreferredUnits(round - 1).size() >= quorumSize
@@ -126,17 +134,42 @@ public final class ParentSelector {
         return parents;
     }
 
-    /** Every peer would have to fetch such a parent before its next unit. Returns an empty list to wait for a quorum without them. */
-    private List<SignedHeader> avoidWithheldUnits(List<SignedHeader> units, long round) {
-        List<SignedHeader> delivered = units.stream()
+    private boolean needsWithheldUnits(long round) {
+        List<SignedHeader> preferred = listPreferredUnits(round);
+        return preferred.size() >= quorumSize && listDeliveredUnits(preferred).size() < quorumSize;
+    }
+
+    /** Most peers lack the quorum of quorumRound, so they need the own unit of every round that they cannot complete without it. */
+    private long selectRoundWithoutWithheldUnits(long quorumRound, long lastSignedRound) {
+        long lowestRound = Math.max(lastSignedRound, graph.getCertifiedHeight() + 1);
+        for (long round = quorumRound - 1;
+                round >= Math.max(lowestRound, quorumRound - MAX_STEP_BACK_ROUNDS);
+                round--) {
+            if (listPreferredUnits(round).size() >= quorumSize
+                    && (round == lastSignedRound || !needsWithheldUnits(round))) {
+                return round;
+            }
+        }
+        return quorumRound;
+    }
+
+    private List<SignedHeader> listDeliveredUnits(List<SignedHeader> units) {
+        return units.stream()
                 .filter(unit -> !isWithholding.test(unit.getHeader().creator()))
                 .toList();
+    }
+
+    /** Every peer would have to fetch such a parent before its next unit. Returns an empty list to wait for a quorum without them. */
+    private List<SignedHeader> avoidWithheldUnits(List<SignedHeader> units, long round) {
+        List<SignedHeader> delivered = listDeliveredUnits(units);
         if (delivered.size() >= quorumSize) {
             return delivered;
         }
         long activeCount = IntStream.range(0, linkedRounds.length)
                 .filter(isFaulty.or(isWithholding).negate())
-                .filter(creator -> graph.getNewestRound(creator) >= round - 1)
+                .filter(creator -> graph.getNewestRound(creator) == round - 1 || graph.countUnits(round, creator) > 0)
+                .filter(creator -> creator == context.getOwnIndex()
+                        || context.ports().network().getSendCapacityBytes(creator) > 0)
                 .count();
         deliveryDeadlineMillis =
                 Math.min(deliveryDeadlineMillis, context.getNowMillis() + DELIVERED_PARENTS_TIMEOUT_MILLIS);

@@ -40,6 +40,26 @@ class WithholdingReportTest {
         assertThat(cluster.getReportedHeight()).isGreaterThanOrEqualTo(height + 39);
     }
 
+    /** Validator 0 gets the liars' units of a round before it has the last honest one of the previous round. */
+    @Test
+    void recipientSkipsNoRoundThatOnlyWithheldUnitsComplete() {
+        cluster.dropDeliveries(delivery -> delivery.sender() >= CREATOR - 1
+                && delivery.recipient() > 0
+                && delivery.recipient() < CREATOR - 1
+                && delivery.message() instanceof UnitMessage);
+        cluster.runFor(1500);
+        cluster.delayDeliveries(delivery -> delivery.sender() == 4 && delivery.recipient() == 0 ? 120 : 0);
+        long firstRound = cluster.getStatus(0).lastSignedRound() + 1;
+
+        cluster.runFor(3000);
+
+        for (long round = firstRound; round < firstRound + 20; round++) {
+            assertThat(cluster.getHeaders(round)).containsKey(0);
+            assertThat(cluster.getHeaders(round).get(0).strongParentCreators().length())
+                    .isEqualTo(CREATOR - 1);
+        }
+    }
+
     @Test
     void quorumThatNeedsAReportedCreatorPaysNoTimeoutPerRound() {
         withholdUnits(_ -> 0);

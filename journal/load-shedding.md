@@ -135,8 +135,8 @@ with the round limits of 64, at 14,000/s, with seven that flood and attest nothi
 - **Pacing on unchecked signatures** cost the worst host 3% of its time with 21 killed, and the median one 0.3%. Under an unattested flood, pacing and pauses took 172 ms of a round of 444 ms, on a few hosts. Those now shed.
   In version 4 both rules stay, because they bound a flood. Version 5 bounds it by its pacer.
 - **The consensus thread's profile** is flat, in a simulation of 43 validators: admission 19%, creation 14%, the status of each step 9%, and attestations, certification, ordering and execution 6 to 7% each. No part is worth more than 0.04 cores.
-- **Scarce credit at a fault's onset** had three causes. Most hosts took their uplinks for full, which [forwarding](forwarding.md) decides, the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small,
-  and [a flood passed for a surge](bugs/flood-passed-for-a-surge.md). On saturated hosts the budget is still only about 140 signatures, which rounds of 350 ms fill. The window was no cause by itself: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.
+- **Scarce credit at a fault's onset** had four causes. Most hosts took their uplinks for full, which [forwarding](forwarding.md) decides, the [signature budget](bugs/stopped-creators-kept-their-signature-budget.md) was too small,
+  [a flood passed for a surge](bugs/flood-passed-for-a-surge.md), and [the onset for an overload](bugs/onset-of-lies-passed-for-an-overload.md). On saturated hosts the budget is still only about 140 signatures, which rounds of 350 ms fill. The window was no cause by itself: with 21 killed it was 1.9 to 6 MB on the median host, of which at most 1.5 MB were used. It does shrink to 1.4 MB after a pause of over 1 s.
 
 ## Limits
 

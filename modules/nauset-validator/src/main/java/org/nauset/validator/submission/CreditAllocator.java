@@ -304,6 +304,7 @@ public final class CreditAllocator {
 
     synchronized void recordBlock(long cost, ClusterUsage usage) {
         window.recordBlock(cost, clock.getMonotonicMillis());
+        detector.recordFinalRatio(window.computeFinalRatio(), clock.getMonotonicMillis());
         for (int index = 0; index < members.size(); index++) {
             members.get(index).relativeRate = usage.computeRelativeRate(index);
         }

@@ -171,6 +171,12 @@ final class CreditWindow {
         newFinalCost = 0;
     }
 
+    /** The cluster's final rate divided by its usual one. */
+    double computeFinalRatio() {
+        double usualRate = usualFinalRate.getAmountPerMilli();
+        return usualRate == 0 ? 1 : meanFinalRate.getAmountPerMilli() / usualRate;
+    }
+
     double computeWindowCost() {
         return Math.max(computeStateWindowCost(), computeSlowRoundWindowCost());
     }

@@ -45,6 +45,12 @@ final class OverloadDetector {
     /** An overload of this duration continues through later deficits. */
     private static final long CONFIRMATION_MILLIS = 1000;
 
+    /** A final rate below this part of the usual one is a stall, even if resends and liars' copies keep the units full. */
+    private static final double MAX_STALL_FINAL_RATIO = 0.5;
+
+    /** Above this ratio, that dip was the onset of a surge. */
+    private static final double MIN_SURGE_FINAL_RATIO = 2;
+
     private final DecayingRate usualRate = new DecayingRate(USUAL_RATE_MILLIS);
     /** Rises from 0 to 1. Dividing by it corrects usualRate for the time before the start. */
     private final DecayingRate observedFraction = new DecayingRate(USUAL_RATE_MILLIS);
@@ -56,6 +62,8 @@ final class OverloadDetector {
     private double deficitMillis;
 
     private long recoveryEndMillis;
+    /** The end of the recovery from the last stall of the final rate. */
+    private long stallEndMillis = Long.MIN_VALUE;
     /** The end of the recovery from the last pause. */
     private long backlogEndMillis = Long.MIN_VALUE;
     /** The duration of the shortage without pauses. */
@@ -69,7 +77,7 @@ final class OverloadDetector {
         if (isOverloaded) {
             return State.OVERLOAD;
         }
-        return (deficitMillis < -MIN_DEFICIT_MILLIS && unitMillis >= recoveryEndMillis) || unitMillis < backlogEndMillis
+        return (deficitMillis < -MIN_DEFICIT_MILLIS && !hasRecentDeficit()) || unitMillis < backlogEndMillis
                 ? State.SURGE
                 : State.USUAL;
     }
@@ -115,11 +123,28 @@ final class OverloadDetector {
         observedFraction.recordAmount((double) unitIntervalMillis, (double) unitIntervalMillis);
     }
 
+    /**
+     * Call for each block.
+     *
+     * @param finalRatio the cluster's final rate divided by its usual one
+     */
+    void recordFinalRatio(double finalRatio, long nowMillis) {
+        if (finalRatio < MAX_STALL_FINAL_RATIO) {
+            stallEndMillis = nowMillis + MAX_RECOVERY_MILLIS;
+        } else if (finalRatio > MIN_SURGE_FINAL_RATIO) {
+            stallEndMillis = Long.MIN_VALUE;
+        }
+    }
+
+    private boolean hasRecentDeficit() {
+        return unitMillis < Math.max(recoveryEndMillis, stallEndMillis);
+    }
+
     /** @param isSaturated false if the shortage will end by itself, because the window is still growing */
     void updateState(boolean hasShortage, boolean hasWaitingStream, boolean isSaturated) {
         shortageMillis = hasShortage ? shortageMillis + Math.min(MIN_PAUSE_MILLIS, unitIntervalMillis) : 0;
         waitingUnitCount = hasWaitingStream ? waitingUnitCount + 1 : 0;
-        boolean isRecovering = unitMillis < recoveryEndMillis && shortageMillis < MAX_RECOVERY_MILLIS;
+        boolean isRecovering = hasRecentDeficit() && shortageMillis < MAX_RECOVERY_MILLIS;
         if (isOverloaded) {
             boolean isConfirmed = unitMillis - unitIntervalMillis - overloadStartMillis >= CONFIRMATION_MILLIS;
             isOverloaded = hasShortage && (isConfirmed || !isRecovering);

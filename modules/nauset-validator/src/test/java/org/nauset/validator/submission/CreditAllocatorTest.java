@@ -425,6 +425,25 @@ final class CreditAllocatorTest {
         assertThat(allocator.getStatistics().windowCost()).isLessThan(4L * costPerSecond);
     }
 
+    /** At the onset of lies, resends and copies fill the units while little becomes final. */
+    @Test
+    void stallOfTheFinalRateIsNoOverloadAlthoughUnitsAreFull() {
+        int costPerSecond = 250_000;
+        runBlocks(30_000, costPerSecond);
+        runBlocks(2000, costPerSecond / 4, 2 * USUAL_ROUND_COUNT);
+        fillWindow();
+        Stream stream = new Stream(1).requestCredit(PAYMENT_COST, false);
+
+        runBlocks(8000, costPerSecond, 3 * USUAL_ROUND_COUNT);
+
+        assertThat(stream.getSupply()).isEqualTo(Supply.SCARCE);
+        assertThat(allocator.getStatistics().windowCost()).isGreaterThan(8L * costPerSecond);
+        runBlocks(2000, 4 * costPerSecond, 4 * USUAL_ROUND_COUNT);
+        assertThat(allocator.getStatistics().windowCost())
+                .as("a surge ends the recovery")
+                .isLessThan(10L * costPerSecond);
+    }
+
     @Test
     void takesUnderOneMegabyteBeforeItKnowsAnyRate() {
         assertThat(allocator.getStatistics().windowCost()).isLessThan(1_000_000);
@@ -442,10 +461,14 @@ final class CreditAllocatorTest {
 
     /** @param costPerSecond what becomes final per validator */
     private void runBlocks(int durationMillis, int costPerSecond) {
+        runBlocks(durationMillis, costPerSecond, USUAL_ROUND_COUNT);
+    }
+
+    private void runBlocks(int durationMillis, int costPerSecond, int instructionCount) {
         ClusterUsage usage = new ClusterUsage(0);
         usage.setCommittee(COMMITTEE);
         for (int index = 0; index < durationMillis / ROUND_MILLIS; index++) {
-            runRounds(ROUND_MILLIS, USUAL_ROUND_COUNT);
+            runRounds(ROUND_MILLIS, instructionCount);
             allocator.recordBlock((long) COMMITTEE.getValidatorCount() * costPerSecond * ROUND_MILLIS / 1000, usage);
         }
     }

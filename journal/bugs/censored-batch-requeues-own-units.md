@@ -2,7 +2,7 @@
 
 **Found by:** the trace of 64 hosts in [where the time goes](../where-the-time-goes.md).
 
-**How it showed:** Up to 21,000 envelopes a second were requeued. In the simulator, a busy member with ten censors among 31 validators had a p99 of 15.8 s.
+**How it showed:** Up to 21,000 envelopes a second were requeued.
 
 **Cause:** The queue knew only whole lists. A timeout returned the list, every earlier one, and the own units that held parts of them.
 

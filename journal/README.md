@@ -101,8 +101,9 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | [api-fairness](api-fairness.md) | Sharing connections, memory and CPU time among clients | Current |
 | [client-failover](client-failover.md) | The first failover rules | Replaced by [gateway-routing](gateway-routing.md) |
 | [regional-failover](regional-failover.md) | Failover when all near validators fail | Replaced by [gateway-routing](gateway-routing.md) |
+| [hedged-failover](hedged-failover.md) | Staggered copies at a fault's onset, and reports of the active validators | Current |
 | [typescript-failover](typescript-failover.md) | The TypeScript gateway's failover at a fault's onset | Current |
-| [gateway-routing](gateway-routing.md) | Failover for a gateway that shares no knowledge | Its limits and windows are replaced by [credit](credit.md) |
+| [gateway-routing](gateway-routing.md) | Failover for a gateway that shares no knowledge | Its limits and windows are replaced by [credit](credit.md), and its second copies and timeout cap by [hedged-failover](hedged-failover.md) |
 | [client-throughput](client-throughput.md) | The rate of one gateway | Current |
 
 ## Clients and readers

@@ -80,11 +80,17 @@ The first row's runs also differ in the fix for [small payloads](bugs/small-payl
 | 1.25 times the mean | 964; 1,048 | 3,620; 3,371 |
 | 1.8 times | 935; 1,064 | 6,574; 2,201 |
 | A proxy fills 60% | 939; 1,115 | 6,983; 4,542 |
+| The own part of a list takes at most 120 ms of the uplink | 1,167; 837 | 1,892; 1,674 |
+| That, and 1.8 times the mean | 935; 1,067 | 2,428; 2,092 |
+| At most 80 ms | 1,120; 1,387 | 2,750; 2,205 |
+
+The limit of 120 ms ended the one slow run that it was tried on, and changed nothing otherwise. It is one `Math.min` in `UplinkBudget.refillOwnBytes`. It was left out because it also limits
+throughput in slow rounds, which no host run had measured.
 
 ## Open
 
 - **With exactly q validators on a narrow link, staged payloads have a slow stable state.** Headers and votes wait behind each payload, and a slower round makes the next payload larger. On hosts,
-  rounds took 326 ms with the uplinks 42% busy. Untried: a limit on one payload's transmission time, or a lane of their own for votes and headers.
+  rounds took 326 ms with the uplinks 42% busy. Untried on hosts: the limit of 120 ms above, or a lane of their own for votes and headers.
 - A stall of about a second makes lists large on 1 Gbit/s too, so validators above 1.5 times the mean then forward for 4 to 8 s.
 - A liar that broadcasts heavily and keeps to its allowances is a busy member, and gets that share.
 - The capacity was up to 1.6 times too high in the simulator, with 13 validators and pipelined payloads.

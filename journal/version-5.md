@@ -23,3 +23,5 @@
 
 **A wrong guess.** The check first expected that a validator of 0.4.0 which has missed the activation exits. It never learns of the epoch, because its peers ignore its messages, and it stays in the phase `STARTING`.
 Only one that already has the proof exits.
+
+With staged payloads and checked sessions, it passed with 81,964 payments, in 23 minutes on two cores.

@@ -1,5 +1,6 @@
 package org.nauset.simulator.adversary;
 
+import org.nauset.protocol.unit.UnitPayload;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,7 +18,6 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
     /** One more than a block takes from one creator. */
     private static final int FULL_UNIT_COUNT = 9;
 
-    private static final int RUN_UNIT_COUNT = FULL_UNIT_COUNT + 1;
     /** A unit that is this late cannot become a head, whose batch would end inside the run. */
     private static final int LATE_ROUND_COUNT = 2;
 
@@ -27,6 +27,10 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
     private List<Envelope> copies = List.of();
 
     private long sentRound;
+    // These three are of the current run.
+    private int contentCount;
+    private int fullUnitCount;
+    private long lastRound = Long.MAX_VALUE;
 
     UnorderedCopiesBehavior(AdversaryContext context) {
         this.context = context;
@@ -36,15 +40,16 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
     public List<Envelope> rewriteEnvelopes(List<Envelope> envelopes) {
         copies = context.fillUnit(Stream.concat(envelopes.stream(), copies.stream()));
         Envelope filler = context.createUnsignedEnvelope(context.createRandomDigest(), 0, Integer.MAX_VALUE);
-        return withheldUnits.size() % RUN_UNIT_COUNT < FULL_UNIT_COUNT
+        int contentIndex = contentCount++;
+        return contentIndex < FULL_UNIT_COUNT
                 ? context.fillUnit(Stream.generate(() -> filler))
-                : copies;
+                : contentIndex == FULL_UNIT_COUNT ? copies : List.of();
     }
 
-    /** Staging would move the contents to other units of the run. */
+    /** Peers release unconfirmed full units one by one, so several batches would order them. */
     @Override
     public boolean stagesPayloads(boolean isStaging) {
-        return false;
+        return true;
     }
 
     @Override
@@ -52,20 +57,23 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
         Unit unit = context.findOwnUnit(message);
         if (unit == null || unit.getHeader().round() <= sentRound) {
             sender.sendMessage(peer, message);
-        } else {
-            withheldUnits.putIfAbsent(unit.getHeader().round(), message);
+        } else if (withheldUnits.putIfAbsent(unit.getHeader().round(), message) == null
+                && !UnitPayload.parseEnvelopes(unit.payload(), context.cluster().getCommittee()).isEmpty()
+                && ++fullUnitCount == FULL_UNIT_COUNT) {
+            lastRound = unit.getHeader().round() + 1;
         }
     }
 
     @Override
     public long runStep() {
-        if (withheldUnits.size() >= RUN_UNIT_COUNT + LATE_ROUND_COUNT) {
-            for (int index = 0; index < RUN_UNIT_COUNT; index++) {
+        if (!withheldUnits.isEmpty() && withheldUnits.lastKey() - LATE_ROUND_COUNT >= lastRound) {
+            while (withheldUnits.firstKey() <= lastRound) {
                 sentRound = withheldUnits.firstKey();
-                context.ports()
-                        .network()
-                        .broadcast(withheldUnits.pollFirstEntry().getValue());
+                context.ports().network().broadcast(withheldUnits.pollFirstEntry().getValue());
             }
+            contentCount = 0;
+            fullUnitCount = 0;
+            lastRound = Long.MAX_VALUE;
         }
         return Long.MAX_VALUE;
     }

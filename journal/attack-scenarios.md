@@ -50,7 +50,7 @@ A payload that reaches three honest validators is never confirmed and costs noth
 | | `trust-staged-key` | `PayloadAttackTest` |
 | `progress_outcomes` | `forget-staged-envelopes` | Seed 8 |
 
-**Seeds rarely reach `confirmed_parents` and `bounded_log`:** none of 300 did. Both need a `gc_depth` of 16, a demand of 20 rounds, and a liar without a confirmed payload in 96 rounds.
+**Seeds rarely reach `confirmed_parents` and `bounded_log`:** they checked no unit in 300 seeds, and 72 in another 900. Both need a `gc_depth` of 16, a demand of 20 rounds, and a liar without a confirmed payload in 96 rounds.
 `bounded_log` covers unconfirmed units only. The pacer bounds the confirmed ones, and no invariant checks it, because its pool exceeds what small clusters send. Timed runs print `logged_liar_kb`.
 
 ## What they found
@@ -66,6 +66,12 @@ A payload that reaches three honest validators is never confirmed and costs noth
 | `d1ac007c` | `flood` requests payloads that it holds | An honest validator queues 38.6 MB/s | 3.7 MB/s |
 | `1554b9dc` | `false_reports` suspends and resumes with every unit | It sends 7.9 MB/s | 3.7 MB/s |
 | `1554b9dc` | The same takes every slot for shedding load, beside a slow host | 2,014 | 1,161 |
+| `029831e7` | 900 seeds | Two failed with [envelopes forwarded after an epoch's end](bugs/envelopes-forwarded-after-the-epoch.md) | |
+| `ea262c86` | Unstaged units of 160 KB to three changing recipients of 13 | 2,725, with a gap of 1,991: a unit of round 42, revealed in round 102, still had the grace of its round | 1,132 and 1,281 with seeds 2 and 3 |
+| `ea262c86` | The same with `short_demands` | 1,144, and 23 MB of the liars' payloads in each log | 2.3 MB |
+| `ea262c86` | `m4-flood-and-withhold`; `m4-flood-to-3` | 18,513; 19,578 | |
+| `36388a8d` | The four runs of `TargetLatencyTest`, in the first table's order | 8,396; 18,219; 1,679; 3,504 | 14,565; 12,468; 5,935; 4,575 |
+| `36388a8d` | Its silent censors, with seeds 2 to 4 | 3,178, 2,138 and 2,038; worst member 4,134, 3,794 and 2,291 | |
 
 So staging alone made narrow links worse: the liars' votes complete the quorum, and the holders then relay whole payloads on the lane of their own units. Version 4 never linked those units.
 

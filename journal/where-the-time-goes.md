@@ -88,5 +88,5 @@ Wrong guesses: that a limit on the liars' volume would suffice (runs 4, 6 and 25
 
 ## Repeating it
 
-The scripts are beside the patches. Give each validator `--jvm-option=-Dnauset.trace=FILE`, and run `sample_metrics.py PORT` beside it. Put `trace-INDEX.xz` and `metrics-START.jsonl.gz` into one directory per host, and call
-`report_trace.py DIRECTORY FROM_SECOND UNTIL_SECOND LIAR_COUNT`. It handles 64 validators, and estimates the clock offsets itself. Thirty-eight seconds of trace compress to about 0.8 MB per host.
+The scripts are beside the patches. Give each validator `--jvm-option=-Dnauset.trace=FILE`, and run `sample_prototype_metrics.py PORT` beside it. Put `trace-INDEX.xz` and `metrics-START.jsonl.gz` into one directory per host, and call
+`report_prototype_trace.py DIRECTORY FROM_SECOND UNTIL_SECOND LIAR_COUNT`. It handles 64 validators, and estimates the clock offsets itself. Thirty-eight seconds of trace compress to about 0.8 MB per host.

@@ -29,9 +29,13 @@ class TargetLatencyTest {
         assertPromise(NARROW_LINKS + GATEWAYS + "--lie FLOOD,WITHHOLD,SILENT_RELAY,CENSOR_GATEWAYS,BAD_SHARES");
     }
 
+    /** The result is so near the limit that one seed can meet it by chance. */
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
     void keepsThePromiseUnderSilentCensorsBesideASlowValidator() {
-        assertPromise(SLOW_HOST + GATEWAYS + "--lie SILENCE,CENSOR");
+        for (long seed = 1; seed <= 4; seed++) {
+            assertPromise(seed, SLOW_HOST + GATEWAYS + "--lie SILENCE,CENSOR");
+        }
     }
 
     @Test
@@ -40,9 +44,14 @@ class TargetLatencyTest {
     }
 
     private static void assertPromise(String options) {
+        assertPromise(1, options);
+    }
+
+    private static void assertPromise(long seed, String options) {
         Map<String, Long> summary =
-                TimedRunTest.measureLatency(1, 7, "--profile atlantic --fault-at-seconds 4 " + options);
+                TimedRunTest.measureLatency(seed, 7, "--profile atlantic --fault-at-seconds 4 " + options);
 
         assertThat(summary.get("worst_window_p99_ms")).as("%s", summary).isLessThan(PROMISED_P99_MILLIS);
+        assertThat(summary.get("worst_member_p99_ms")).as("%s", summary).isLessThan(PROMISED_P99_MILLIS);
     }
 }

@@ -1,6 +1,5 @@
 package org.nauset.simulator.adversary;
 
-import org.nauset.protocol.unit.UnitPayload;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.Unit;
+import org.nauset.protocol.unit.UnitPayload;
 
 /**
  * Puts validly signed envelopes into units that honest validators admit and link, but that add no entries. It withholds
@@ -58,7 +58,8 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
         if (unit == null || unit.getHeader().round() <= sentRound) {
             sender.sendMessage(peer, message);
         } else if (withheldUnits.putIfAbsent(unit.getHeader().round(), message) == null
-                && !UnitPayload.parseEnvelopes(unit.payload(), context.cluster().getCommittee()).isEmpty()
+                && !UnitPayload.parseEnvelopes(unit.payload(), context.cluster().getCommittee())
+                        .isEmpty()
                 && ++fullUnitCount == FULL_UNIT_COUNT) {
             lastRound = unit.getHeader().round() + 1;
         }
@@ -69,7 +70,9 @@ final class UnorderedCopiesBehavior implements ByzantineBehavior {
         if (!withheldUnits.isEmpty() && withheldUnits.lastKey() - LATE_ROUND_COUNT >= lastRound) {
             while (withheldUnits.firstKey() <= lastRound) {
                 sentRound = withheldUnits.firstKey();
-                context.ports().network().broadcast(withheldUnits.pollFirstEntry().getValue());
+                context.ports()
+                        .network()
+                        .broadcast(withheldUnits.pollFirstEntry().getValue());
             }
             contentCount = 0;
             fullUnitCount = 0;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print where a traced run's time goes. Usage: report_trace.py RESULTS_DIRECTORY FROM_SECOND UNTIL_SECOND [LIAR_COUNT]
+"""Print where a traced run's time goes. Usage: report_prototype_trace.py RESULTS_DIRECTORY FROM_SECOND UNTIL_SECOND [LIAR_COUNT]
 
 Seconds count from the end of the warm-up. Validators below LIAR_COUNT are left out of the statistics.
 """

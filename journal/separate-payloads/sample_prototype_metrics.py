@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write this host's validator metrics and kernel counters each second, as JSON lines. Usage: sample_metrics.py PORT"""
+"""Write this host's validator metrics and kernel counters each second, as JSON lines. Usage: sample_prototype_metrics.py PORT"""
 
 import json
 import sys

@@ -1,5 +1,5 @@
 /** Prints the latency and the duplicates at a fault's onset, in virtual time. Arguments: gateway count, a pattern for the scenarios' names. */
-import { type OnsetScenario, STANDARD_SCENARIO, measureOnset } from "./support/fault-onset.js";
+import { type OnsetScenario, STANDARD_SCENARIO, createReportingFaults, measureOnset } from "./support/fault-onset.js";
 
 const [gatewayCount = "45", pattern = ""] = process.argv.slice(2);
 const BASE = { ...STANDARD_SCENARIO, gatewayCount: Number(gatewayCount) };
@@ -10,6 +10,10 @@ const SCENARIOS: Record<string, Partial<OnsetScenario>> = {
   censors: {},
   "censors without receipts": { faults: { isCensoring: true, isWithholding: true } },
   "silent censors": { faults: { isCensoring: true, isSilent: true } },
+  "silent censors that list all": { faults: createReportingFaults(true, () => true) },
+  "censors that list a false quorum": {
+    faults: createReportingFaults(false, (index, isFaulty) => isFaulty || index < 32),
+  },
   "censors without reports": { reportsActivity: false },
   "killed, slower to 2.2 s": { faults: { isDown: true }, onsetLatencyMillis: 2_200 },
   frozen: { faults: { isFrozen: true } },

@@ -1,9 +1,6 @@
-/**
- * What the links' statuses say about the validators that create units: rule 14 of docs/flow-control.md. Each conclusion needs all
- * reports, so a liar can only prevent it.
- */
+/** What the links' statuses say about the validators that create units: rule 14 of docs/flow-control.md. */
 import type { Cluster } from "../cluster/cluster.js";
-import { computeQuorumSize } from "../wire/epoch.js";
+import { computeFaultBound, computeQuorumSize } from "../wire/epoch.js";
 import type { Route } from "./route.js";
 
 /** With a third of the active validators lying, this many copies are all lost with MAX_LOSS_PROBABILITY. */
@@ -12,8 +9,9 @@ const MAX_LOSS_PROBABILITY = 1 / 81;
 /** Validators of release 0.4.0 report nothing, so every slowdown would multiply their load by any higher count. */
 const UNREPORTED_COPY_COUNT = 2;
 const VALIDITY_MILLIS = 5_000;
-/** A validator notices an inactive peer after three rounds, so the first poll of a fault may be too early. */
-const SECOND_POLL_MILLIS = 700;
+/** A validator notices an inactive peer after three rounds, so a poll may be too early. It is repeated at this interval. */
+const REPETITION_MILLIS = 500;
+const REPETITION_END_MILLIS = 2_500;
 const MIN_REPORT_COUNT = 2;
 /** A decision waits this long for MIN_REPORT_COUNT reports. */
 const MAX_WAIT_MILLIS = 200;
@@ -22,20 +20,25 @@ const HOME_POLL_INTERVAL_MILLIS = 15_000;
 
 class Poll {
   readonly reporters = new Set<Route>();
-  /** Neither set depends on what a validator says about itself. */
+  /** No set depends on what a validator says about itself. */
   readonly listedIndexes = new Set<number>();
+  /** Those that a report omits which lists at most a quorum. */
   readonly omittedIndexes = new Set<number>();
+  /** The routes whose reports list more than a quorum. */
+  readonly dissenters = new Set<Route>();
+  quorumReportCount = 0;
   /** It omits the empty reports, which state a pause. */
   reportCount = 0;
 
   constructor(
     readonly startMillis: number,
-    readonly isSecond: boolean,
+    /** When the poll began that this one repeats. */
+    readonly firstMillis: number,
   ) {}
 }
 
 export class ActivityReports {
-  private poll = new Poll(-Infinity, false);
+  private poll = new Poll(-Infinity, -Infinity);
   private isSupported = false;
   /** Those that the last conclusive poll has not listed, until a report does. */
   private readonly inactiveIndexes = new Set<number>();
@@ -43,12 +46,13 @@ export class ActivityReports {
   constructor(
     private readonly cluster: Cluster,
     private readonly routes: ReadonlySet<Route>,
+    private readonly isFaulty: (route: Route, nowMillis: number) => boolean,
   ) {}
 
   /** Asks all links for their status, unless the last reports still count. Returns false while a decision should wait for those. */
   pollRoutes(nowMillis: number): boolean {
     if (!this.isValid(nowMillis)) {
-      this.startPoll(nowMillis, false);
+      this.startPoll(nowMillis);
     }
     return (
       !this.isSupported ||
@@ -59,10 +63,11 @@ export class ActivityReports {
 
   /** Like pollRoutes, before further copies are sent. */
   confirmReports(nowMillis: number): boolean {
-    const ageMillis = nowMillis - this.poll.startMillis;
-    const isDue = !this.poll.isSecond && ageMillis >= SECOND_POLL_MILLIS && ageMillis < 2 * SECOND_POLL_MILLIS;
-    if (isDue && this.isSupported && this.computeCopyCount(nowMillis) > 1) {
-      this.startPoll(nowMillis, true);
+    const { startMillis, firstMillis } = this.poll;
+    const mayBeEarly = this.computeCopyCount(nowMillis) >= (startMillis === firstMillis ? 2 : MAX_COPY_COUNT);
+    const isDue = nowMillis - startMillis >= REPETITION_MILLIS && nowMillis - firstMillis < REPETITION_END_MILLIS;
+    if (mayBeEarly && isDue && this.isSupported && !this.hasQuorumReports(nowMillis)) {
+      this.startPoll(nowMillis, firstMillis);
     }
     return this.pollRoutes(nowMillis);
   }
@@ -72,7 +77,7 @@ export class ActivityReports {
       (route) => route.link.validatorIndex === this.cluster.homeIndex && this.isInactive(route),
     );
     if (hasInactiveHome && nowMillis - this.poll.startMillis >= HOME_POLL_INTERVAL_MILLIS) {
-      this.startPoll(nowMillis, false);
+      this.startPoll(nowMillis);
     }
   }
 
@@ -87,15 +92,22 @@ export class ActivityReports {
       return;
     }
     poll.reportCount++;
-    for (const { memberIndex } of this.cluster.committee.members) {
-      if (memberIndex !== route.link.validatorIndex) {
-        const isListed = ((activeValidators[memberIndex >> 3] ?? 0) >> (memberIndex % 8)) & 1;
-        (isListed ? poll.listedIndexes : poll.omittedIndexes).add(memberIndex);
-      }
-      if (poll.listedIndexes.has(memberIndex)) {
-        this.inactiveIndexes.delete(memberIndex);
+    const indexes = this.cluster.committee.members.map((member) => member.memberIndex);
+    const isListed = (index: number) => (((activeValidators[index >> 3] ?? 0) >> (index % 8)) & 1) === 1;
+    const others = indexes.filter((index) => index !== route.link.validatorIndex);
+    const omitted = others.filter((index) => !isListed(index));
+    others.filter(isListed).forEach((index) => poll.listedIndexes.add(index));
+    if (omitted.length < computeFaultBound(indexes.length)) {
+      poll.dissenters.add(route);
+    } else if (!this.isFaulty(route, nowMillis)) {
+      omitted.forEach((index) => poll.omittedIndexes.add(index));
+      poll.quorumReportCount++;
+    }
+    for (const index of indexes) {
+      if (poll.listedIndexes.has(index)) {
+        this.inactiveIndexes.delete(index);
       } else if (this.hasReports(nowMillis)) {
-        this.inactiveIndexes.add(memberIndex);
+        this.inactiveIndexes.add(index);
       }
     }
   }
@@ -129,13 +141,28 @@ export class ActivityReports {
     return this.inactiveIndexes.has(route.link.validatorIndex);
   }
 
-  /** Whether its validator is one of only a quorum of active ones. */
-  isHonest(route: Route, nowMillis: number): boolean {
+  /** Whether several reports list at most a quorum. Either all of those are honest, or a dissenter is. */
+  hasQuorumReports(nowMillis: number): boolean {
+    return this.poll.quorumReportCount >= MIN_REPORT_COUNT && this.isValid(nowMillis);
+  }
+
+  isInQuorum(route: Route, nowMillis: number): boolean {
     return (
-      this.hasReports(nowMillis) &&
+      this.hasQuorumReports(nowMillis) &&
       !this.poll.omittedIndexes.has(route.link.validatorIndex) &&
-      this.computeCopyCount(nowMillis) === 1
+      !this.isFaulty(route, nowMillis)
     );
+  }
+
+  /** Whether another route is in the quorum, and this one is not. */
+  isOutsideQuorum(route: Route, nowMillis: number): boolean {
+    const isUsable = (other: Route) =>
+      !other.isUnavailable && other.lateCopyCount === 0 && this.isInQuorum(other, nowMillis);
+    return this.hasQuorumReports(nowMillis) && !this.isInQuorum(route, nowMillis) && [...this.routes].some(isUsable);
+  }
+
+  getDissenters(): ReadonlySet<Route> {
+    return this.poll.dissenters;
   }
 
   private isValid(nowMillis: number): boolean {
@@ -146,8 +173,8 @@ export class ActivityReports {
     return this.poll.reportCount >= MIN_REPORT_COUNT && this.isValid(nowMillis);
   }
 
-  private startPoll(nowMillis: number, isSecond: boolean): void {
-    this.poll = new Poll(nowMillis, isSecond);
+  private startPoll(nowMillis: number, firstMillis = nowMillis): void {
+    this.poll = new Poll(nowMillis, firstMillis);
     this.routes.forEach((route) => route.requestStatus(0));
   }
 }

@@ -43,11 +43,11 @@ export class Hedger {
   ): Hedges {
     const hedges: Hedges = { envelopesByRoute: new Map(), blockedCost: 0, blockedRoutes: new Set() };
     const { reports } = this.selector;
+    // Grants are left to regular copies.
     const routes = readyRoutes.filter(
-      (route) => !this.selector.isFaulty(route, nowMillis) && !reports.isInactive(route),
+      (route) => route.hasStandingCredit() && !this.selector.isFaulty(route, nowMillis) && !reports.isInactive(route),
     );
-    const isScanDue = nowMillis >= this.nextScanMillis || routes.some((route) => route.hasGrant(nowMillis));
-    if (routes.length === 0 || !isScanDue || this.suspectsPause(nowMillis, silenceMillis)) {
+    if (routes.length === 0 || nowMillis < this.nextScanMillis || this.suspectsPause(nowMillis, silenceMillis)) {
       return hedges;
     }
     this.nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
@@ -66,7 +66,7 @@ export class Hedger {
         break;
       }
       credits ??= new Map(this.shuffleRoutes(routes, nowMillis).map((route) => [route, computeCredit(route)]));
-      const candidates = [...credits.keys()].filter((route) => copies.every((copy) => copy.route !== route));
+      const candidates = [...credits.keys()].filter((route) => this.isUseful(route, copies, nowMillis));
       const route = candidates.find((candidate) => credits!.get(candidate)! > 0);
       if (route === undefined) {
         hedges.blockedCost += envelope.cost;
@@ -93,15 +93,31 @@ export class Hedger {
     const { selector } = this;
     const { reports } = selector;
     const holders = copies.filter((copy) => !copy.isLost).map((copy) => copy.route);
-    if (
-      ageMillis + this.timeouts.latencyMillis > MAX_LATENCY_MILLIS ||
-      holders.some((route) => selector.isProven(route, nowMillis) || reports.isHonest(route, nowMillis))
-    ) {
+    const isInQuorum = holders.some((route) => reports.isInQuorum(route, nowMillis));
+    const isDisputed = isInQuorum && reports.getDissenters().size > 0;
+    // The quorum's longer timeout would otherwise keep a censor's proof valid.
+    const isProven =
+      holders.some((route) => selector.isProven(route, nowMillis)) &&
+      !(isDisputed && ageMillis >= this.timeouts.computeTimeoutMillis());
+    if (isProven || ageMillis + this.timeouts.latencyMillis > MAX_LATENCY_MILLIS) {
       return false;
     }
     const scheduledCount = 2 + Math.floor((ageMillis - FIRST_AGE_MILLIS) / STAGGER_MILLIS);
     const activeCount = holders.filter((route) => !reports.isInactive(route)).length;
-    return activeCount < Math.min(scheduledCount, reports.computeCopyCount(nowMillis)) + (hasProvenRoute ? 1 : 0);
+    const isDue =
+      activeCount < Math.min(scheduledCount, reports.computeCopyCount(nowMillis)) + (hasProvenRoute ? 1 : 0);
+    return reports.hasQuorumReports(nowMillis) ? !isInQuorum || (isDisputed && isDue) : isDue;
+  }
+
+  /** A copy on a dissenter either reaches an honest validator that is needed, or costs the honest ones nothing. */
+  private isUseful(route: Route, copies: Copy[], nowMillis: number): boolean {
+    const { reports } = this.selector;
+    if (copies.some((copy) => copy.route === route)) {
+      return false;
+    }
+    return copies.some((copy) => !copy.isLost && reports.isInQuorum(copy.route, nowMillis))
+      ? reports.getDissenters().has(route)
+      : !reports.isOutsideQuorum(route, nowMillis);
   }
 
   /** Until copies can be judged, one envelope at a time keeps its only copy for a whole timeout. */

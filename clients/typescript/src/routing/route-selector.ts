@@ -68,7 +68,7 @@ export class RouteSelector {
     private readonly pool: LinkPool,
     private readonly timeouts: TimeoutEstimator,
   ) {
-    this.reports = new ActivityReports(cluster, this.routes);
+    this.reports = new ActivityReports(cluster, this.routes, (route, nowMillis) => this.isFaulty(route, nowMillis));
   }
 
   addRoute(route: Route): void {
@@ -112,7 +112,7 @@ export class RouteSelector {
         : TRIAL_COST;
     const { validatorIndex } = route.link;
     const hasDelivered =
-      this.reports.isHonest(route, this.cluster.clock.getMillis()) ||
+      this.reports.isInQuorum(route, this.cluster.clock.getMillis()) ||
       (this.hasDelivered.get(validatorIndex) ?? (validatorIndex === this.cluster.homeIndex || undefined));
     const maxCost = MAX_IN_FLIGHT_UNITS * this.cluster.committee.parameters.max_unit_bytes;
     return (
@@ -125,7 +125,12 @@ export class RouteSelector {
   }
 
   isAvoided(route: Route, nowMillis: number): boolean {
-    return route.lateCopyCount > 0 || this.reports.isInactive(route) || this.findFault(route, nowMillis) !== undefined;
+    return (
+      route.lateCopyCount > 0 ||
+      this.reports.isOutsideQuorum(route, nowMillis) ||
+      this.reports.isInactive(route) ||
+      this.findFault(route, nowMillis) !== undefined
+    );
   }
 
   /** It has dropped a copy, and no delay of the cluster explains that. */
@@ -175,7 +180,7 @@ export class RouteSelector {
   confirmTimeout(route: Route, ageMillis: number, nowMillis: number): boolean {
     return (
       this.reports.pollRoutes(nowMillis) &&
-      (!this.reports.isHonest(route, nowMillis) ||
+      (!this.reports.isInQuorum(route, nowMillis) ||
         ageMillis >= Math.max(2 * this.timeouts.computeTimeoutMillis(), PROMISED_LATENCY_MILLIS))
     );
   }

@@ -11,6 +11,14 @@ import { VirtualClock } from "./virtual-clock.js";
 
 const BLOCK_INTERVAL_MILLIS = 200;
 
+export function encodeBitSet(bitCount: number, isSet: (index: number) => boolean): Buffer {
+  const bits = Buffer.alloc(Math.ceil(bitCount / 8));
+  for (let index = 0; index < bitCount; index++) {
+    bits[index >> 3]! |= Number(isSet(index)) << (index % 8);
+  }
+  return bits;
+}
+
 export class FakeCluster {
   readonly clock = new VirtualClock();
   readonly gatewayCredentials = createCredentials("gateway", 0);
@@ -121,8 +129,7 @@ export class FakeCluster {
   }
 
   private reportActivity(): Buffer | undefined {
-    const report = Buffer.alloc(Math.ceil(this.validators.length / 8));
-    this.validators.forEach((validator, index) => (report[index >> 3]! |= Number(validator.isActive()) << (index % 8)));
+    const report = encodeBitSet(this.validators.length, (index) => this.validators[index]!.isActive());
     return !this.reportsActivity ? undefined : this.isPaused ? Buffer.alloc(0) : report;
   }
 

@@ -7,7 +7,7 @@ import { mock } from "node:test";
 import type { ClientError } from "../../src/index.js";
 import { BlsPublicKey } from "../../src/wire/bls.js";
 import { computeFaultBound } from "../../src/wire/epoch.js";
-import { FakeCluster } from "./fake-cluster.js";
+import { FakeCluster, encodeBitSet } from "./fake-cluster.js";
 import type { Faults } from "./fake-validator.js";
 
 const VALIDATOR_COUNT = 64;
@@ -22,7 +22,7 @@ export interface OnsetScenario {
   /** The gateways' rates cycle through these. */
   ratesPerSecond: number[];
   /** Those of every third validator from the onset on. */
-  faults: Faults;
+  faults: Faults | ((faultyIndexes: number[]) => Faults);
   /** The mean time from an envelope's arrival at an honest validator to its block, before the onset. It varies by 20% each way. */
   initialLatencyMillis: number;
   onsetLatencyMillis: number;
@@ -44,6 +44,17 @@ export const STANDARD_SCENARIO: OnsetScenario = {
   reportsActivity: true,
   windowCount: 3,
 };
+
+/** Censors whose reports list the validators that isListed accepts, given whether each is faulty. */
+export function createReportingFaults(isSilent: boolean, isListed: (index: number, isFaulty: boolean) => boolean) {
+  return (faultyIndexes: number[]): Faults => {
+    const activeValidators = encodeBitSet(VALIDATOR_COUNT, (index) => isListed(index, faultyIndexes.includes(index)));
+    const alterReply = (name: string, reply: object) => [
+      name === "GetGatewayStatus" ? { ...reply, activeValidators } : reply,
+    ];
+    return { isCensoring: true, isSilent, alterReply };
+  };
+}
 
 export interface WindowSummary {
   p50Millis: number;
@@ -87,7 +98,11 @@ async function runGateway(scenario: OnsetScenario, gatewayIndex: number): Promis
   const faulty = validators
     .filter((_validator, index) => (index + gatewayIndex) % 3 === 0)
     .slice(0, computeFaultBound(VALIDATOR_COUNT));
-  clock.startTimer(onsetMillis, () => faulty.forEach((validator) => validator.setFaults(scenario.faults)));
+  const faults =
+    typeof scenario.faults === "function"
+      ? scenario.faults(faulty.map((validator) => validators.indexOf(validator)))
+      : scenario.faults;
+  clock.startTimer(onsetMillis, () => faulty.forEach((validator) => validator.setFaults(faults)));
   const gateway = await cluster.openGateway();
   const ratePerSecond = scenario.ratesPerSecond[Math.floor(gatewayIndex / 3) % scenario.ratesPerSecond.length]!;
   const submitPayload = async (startMillis: number) => {

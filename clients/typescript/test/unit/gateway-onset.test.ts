@@ -1,11 +1,14 @@
 /** Many gateways when the cluster becomes slower, with and without censors. test/measure-onset.ts has larger runs. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { type OnsetScenario, STANDARD_SCENARIO, measureOnset } from "../support/fault-onset.js";
+import { type OnsetScenario, STANDARD_SCENARIO, createReportingFaults, measureOnset } from "../support/fault-onset.js";
 
 const CENSOR_SCENARIOS: Record<string, Partial<OnsetScenario>> = {
   "f validators censor": {},
   "f validators censor, and the delay precedes the blocks' timestamps": { decisionShare: 0.2, gatewayCount: 24 },
+  "f censors report a quorum that includes them": {
+    faults: createReportingFaults(false, (index, isFaulty) => isFaulty || index < 32),
+  },
   "f validators censor gateways that rarely pay": { ratesPerSecond: [0.5], gatewayCount: 36 },
 };
 
@@ -27,8 +30,13 @@ for (const [onsetLatencyMillis, windowCount, maxDuplicatePercent] of [
   });
 }
 
-for (const faults of [{ isDown: true }, { isFrozen: true }, { isCensoring: true, isSilent: true }]) {
-  test(`hardly duplicates an envelope while only a quorum is active, with faults=${Object.keys(faults)}`, async () => {
+for (const [description, faults] of Object.entries({
+  "are down": { isDown: true },
+  "are frozen": { isFrozen: true },
+  "are silent, and censor": { isCensoring: true, isSilent: true },
+  "are silent, censor, and report each other as active": createReportingFaults(true, () => true),
+})) {
+  test(`hardly duplicates an envelope while f validators ${description}`, async () => {
     const { onset, windows } = await measureOnset({ ...STANDARD_SCENARIO, gatewayCount: 12, windowCount: 1, faults });
     assert.ok(onset.duplicatePercent <= 20 && windows[0]!.p99Millis <= 3_000, JSON.stringify([onset, windows]));
   });

@@ -29,6 +29,8 @@ Crashes give 80; 490, and silence beside the host that is three times slower 88;
 
 **The cost.** With fixed recipients, relays gave faster rounds, because the liars' units replaced the slowest honest ones. That gain was the liars' to withdraw, by silence. The
 reports were chosen for the worst case, and because large withheld units are then not downloaded at all.
+Among 13 validators on `global`, the default withholders now give 99 ms per block, against 88 without a fault, under 95 with relays alone, and 167 with silence. So `relaysKeepTheFaultFreeBlockRateUnderWithholding`
+holds only in version 4, and version 5 is tested against silence.
 
 ## Failures and wrong guesses
 

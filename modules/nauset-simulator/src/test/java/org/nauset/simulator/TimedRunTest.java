@@ -35,11 +35,14 @@ class TimedRunTest {
         assertThat(undefendedCoinCount).isPositive();
     }
 
-    /** A seed's choice of recipients changes its block interval by up to 4% either way. */
+    /**
+     * A seed's choice of recipients changes its block interval by up to 4% either way. From version 5 on, a majority reports
+     * these creators, which the next test covers.
+     */
     @Test
     void relaysKeepTheFaultFreeBlockRateUnderWithholding() {
         List<Map<String, Long>> withheld = LongStream.rangeClosed(1, 8)
-                .mapToObj(seed -> measureLatency(seed, "--lie WITHHOLD"))
+                .mapToObj(seed -> measureLatency(seed, "--lie WITHHOLD --protocol-version 4"))
                 .toList();
 
         assertThat(withheld.stream()
@@ -48,6 +51,15 @@ class TimedRunTest {
                         .orElseThrow())
                 .isLessThan(measureLatency(1, "--crashed 0").get("settled_block_ms") * 1.08);
         assertThat(withheld.getFirst().get("settled_fetches_per_s")).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void reportedWithholdersSlowTheBlocksNoMoreThanSilentValidators() {
+        Map<String, Long> withheld = measureLatency(1, "--lie WITHHOLD --recipient-count 1");
+
+        assertThat(withheld.get("settled_block_ms"))
+                .isLessThanOrEqualTo(measureLatency(1, "--lie SILENCE").get("settled_block_ms") * 108 / 100);
+        assertThat(withheld.get("settled_fetches_per_s")).isLessThanOrEqualTo(1);
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.nauset.consensus.message.ForkProofMessage;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.UnitMessage;
+import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.Clock;
 import org.nauset.consensus.port.CorePorts;
 import org.nauset.consensus.port.CoreSettings;
@@ -221,8 +222,9 @@ class AlertDurabilityTest {
 
         cluster.stopValidator(0);
         cluster.wipeDisk(0);
-        // Its peers' statuses omit the forker, as if it had been proven at too few of them.
-        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof ForkProofMessage);
+        // Its peers' statuses and reports omit the forker, as if it had been proven at too few of them.
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0
+                && (delivery.message() instanceof ForkProofMessage || delivery.message() instanceof WithholdingReport));
         cluster.startValidator(0);
         cluster.runFor(200);
         IntStream.rangeClosed(1, 5)

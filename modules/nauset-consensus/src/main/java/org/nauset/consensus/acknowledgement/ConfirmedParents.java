@@ -307,6 +307,9 @@ public final class ConfirmedParents implements ParentPolicy {
     /** A lagging validator admits many rounds at once, and its links come too late to matter. */
     private void paceIfUnenforced(UnitVote vote) {
         if (mode.isEnforced(vote.getReference())) {
+            if (vote.isUnenforced && !payloads.isExpected(vote.state.unit.getHeader(), vote.stagedDigest)) {
+                vote.queryNow(context.getNowMillis());
+            }
             return;
         }
         if (isLagging()) {

@@ -74,6 +74,11 @@ final class UnitVote implements PacedPayload {
         }
     }
 
+    /** No confirmation is on its way. */
+    void queryNow(long nowMillis) {
+        queryMillis = nowMillis;
+    }
+
     /** The unit is linkable for another reason, so peers that ask get a confirmation. */
     void confirmOnQuery() {
         tally.addVote(ownIndex, PayloadVotes.CONFIRMED);

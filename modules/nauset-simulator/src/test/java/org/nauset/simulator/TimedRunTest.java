@@ -96,9 +96,7 @@ class TimedRunTest {
         assertPromiseUnderFlood("--recipient-count 4");
     }
 
-    /** A known issue: every round then waits for a fetch of full units. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void floodFromFasterLinksToMoreThanFHonestValidatorsKeepsThePromise() {
         assertPromiseUnderFlood("--recipient-count 3 --unlimited-liar-links");
     }

@@ -31,6 +31,7 @@ import org.nauset.consensus.staging.StagingLimits;
 import org.nauset.consensus.staging.StagingMode;
 import org.nauset.consensus.staging.VoteSender;
 import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.unit.UnitReference;
 
 /**
  * The policy from protocol version 5 on. While staging is enforced, a unit that is not small is linkable only once a quorum has confirmed its
@@ -39,6 +40,9 @@ import org.nauset.protocol.encoding.Digest;
 public final class ConfirmedParents implements ParentPolicy {
     /** In a {@link SenderWindows window}, a full unit that is deferred counts as so many. Those of honest validators rarely wait. */
     private static final int FULL_UNIT_WEIGHT = 4;
+
+    /** Without staging, reading pauses only after so many full windows of dropped units. */
+    private static final int BURST_DIVISOR = 3;
 
     /** If unstaged units would wait this long for the pacer, this validator demands staging. */
     private static final long MAX_PACING_MILLIS = 150;
@@ -134,7 +138,7 @@ public final class ConfirmedParents implements ParentPolicy {
         return limits.isSmall(cost)
                 || !hasFullWindow(peer)
                 || payloads.isExpected(unit.unit().getHeader(), StagedPayloads.computeStagedDigest(unit.unit()))
-                || windows.offerUnit(peer, unit.getReference().creator(), computeWeight(cost));
+                || windows.offerUnit(peer, unit.getReference().creator(), computeOverflow(unit.getReference(), cost));
     }
 
     @Override
@@ -272,6 +276,11 @@ public final class ConfirmedParents implements ParentPolicy {
         return callbacks.getClusterHeight() > history.getHeight() + AcknowledgementHandler.MAX_CURRENT_LAG_HEIGHTS;
     }
 
+    /** After a stall of its uplink, an honest creator delivers up to 22 full units at once, unless it had to stage them. */
+    private double computeOverflow(UnitReference unit, PayloadCost cost) {
+        return mode.isEnforcedEverywhere(unit) ? computeWeight(cost) : limits.computeFraction(cost) / BURST_DIVISOR;
+    }
+
     private double computeWeight(PayloadCost cost) {
         return FULL_UNIT_WEIGHT * limits.computeFraction(cost);
     }
@@ -332,7 +341,7 @@ public final class ConfirmedParents implements ParentPolicy {
         pacedUnits.removeIf(unit -> !unit.needsVote());
         if (!pacedUnits.isEmpty() && unstagedPacer.computeBacklogMillis() > MAX_PACING_MILLIS) {
             mode.recordExcessVolume();
-            pacedUnits.forEach(unit -> mode.recordSuspect(unit.vote().getReference()));
+            pacedUnits.forEach(unit -> mode.recordSuspect(unit.getCreator()));
         }
         return deadlineMillis;
     }

@@ -52,7 +52,7 @@ public final class SenderWindows {
         return isFull(windows.get(2 * sender), WINDOW_SIZE) || isFull(windows.get(2 * sender + 1), WINDOW_SIZE);
     }
 
-    /** Returns false if a unit that is not small must be dropped. */
+    /** Returns false if a unit that is not small must be dropped. Its size then counts towards a pause of reading. */
     boolean offerUnit(int sender, int creator, double size) {
         Window window = getWindow(sender, creator);
         if (!isFull(window, WINDOW_SIZE)) {

@@ -65,7 +65,7 @@ public final class StagingMode {
     /** By creator, the round of its newest unit that this validator has relayed to several peers. */
     private final long[] withheldRounds;
 
-    /** The same for units that the pacer could not pass in time. */
+    /** By creator, the round in which the pacer last could not pass its unit in time. */
     private final long[] excessRounds;
 
     /** Staging is enforced for the rounds from firstRound to below endRound. */
@@ -126,9 +126,9 @@ public final class StagingMode {
         demandStaging("units exceed what the pacer passes");
     }
 
-    /** The unit was part of that excess, so its creator gets no grace round. */
-    public void recordSuspect(UnitReference unit) {
-        excessRounds[unit.creator()] = Math.max(excessRounds[unit.creator()], unit.round());
+    /** A unit of creator was part of that excess, so it gets no grace round. */
+    public void recordSuspect(int creator) {
+        excessRounds[creator] = getReachedRound();
     }
 
     public void recordAdmittedUnit(AdmittedUnit unit) {

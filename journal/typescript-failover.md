@@ -56,3 +56,46 @@ The p99 of the first window, unless stated.
 - **No hedge until the offset is known.** A cold gateway then gave three censors a timeout each. Now only one envelope at a time waits.
 - **A timely receipt clears the first link.** In the other design, a censor in a fast cluster looked like an honest validator in a slower one, and the first seconds' p99 was 4.9 s.
 - **Replacing the oldest link in a stall is harmless.** It closed the only link that had an open request or a copy in flight.
+
+## Activity reports
+
+The tables above predate the validators' [activity reports](hedged-failover.md), which the client then adopted in two steps. Hedges now also use only standing credit, and end when the age plus L exceeds 3.6 s. The cells are as above.
+
+| Case | Final rules |
+|---|---|
+| Slower, no fault | 1.7, 1.7, 1.7; 24, 0, 0 |
+| Slower to 2.5 s, no fault | 3.1, 3.0, 3.0; 151, 8, 6 |
+| Censors, not slower | 1.6, 1.4, 0.8; 3, 0, 0 |
+| Censors | 2.5, 2.1, 1.7; 22, 0, 0 |
+| They also withhold receipts | 2.5, 2.4, 1.7; 20, 1, 1 |
+| They report a false quorum that includes them | 2.5, 2.4, 2.7; 34, 3, 7 |
+| Validators send no reports, so an envelope gets two copies | 2.5, 2.1, 1.7; 12, 0, 0. The first 2 s have a p99 of 4.8 s |
+| Silent censors | 2.3, 1.7, 1.7; 1, 0, 0 |
+| They report each other as active | 2.4, 1.7, 1.7; 0, 0, 0 |
+| Frozen | 2.3, 1.7, 1.7; 0, 0, 0 |
+| Killed; slower to 2.2 s | 2.7, 2.7, 2.7; 1, 0, 0 |
+| Censors; 80% precedes the timestamp | 2.6, 1.8, 1.7; 37, 3, 0 |
+| Censors; 0.5/s | 2.7, 2.3, 2.7; 59, 6, 2 |
+| Censors; 50/s | 2.3, 1.7, 1.7; 12, 0, 0 |
+| **Censors; from 1.5 to 1.8 s** | **3.1,** 2.4, 2.6; 39, 22, 20 |
+
+The reports remove the copies for frozen validators: 29% before, and 0.1% after.
+
+**Open.** Where the latency is already 1.5 s, a proven primary that begins to censor costs a timeout of 2 s and one latency. Avoiding that would need a second copy of every envelope without any fault.
+
+## On real validators
+
+Seven validators and six gateway processes shared two cores of a busy machine, with rounds of 120 ms and 3 instructions a second per gateway. Validators 0 and 1 began to lie, and each was the home of one gateway of each client.
+The cells have those two gateways' slowest instruction, in seconds. Every instruction was final, and the order had as many.
+
+| Lies | New client | Median before the onset | New client | Release 0.4.0 |
+|---|---|---|---|---|
+| Censor, silent | Without reports | 0.45 | 1.6, 1.5 | 1.3, 2.2 |
+| Censor, withhold receipts | Without reports | 0.43 | 1.7, 1.7 | 2.7, 2.4 |
+| Censor, silent | Reports, without dissenters | 0.54 | 1.9, 2.4 | 1.7, 1.6 |
+| The same | The same | 0.44 | 1.7, 2.0 | 1.9, 1.4 |
+| The same | Final | 1.1, on busier cores | 2.7, **4.0** | 2.7, 3.7 |
+
+These runs show that failover and the reports work against the real API. **They show no gain,** because this cluster did not become slower at the onset, which is where release 0.4.0 fails. No TypeScript gateway ran against 64 hosts.
+
+In four alternating runs of 60,000 instructions, a gateway used 77 to 103 µs of CPU time for each, against 78 to 111 µs in release 0.4.0.

@@ -52,3 +52,15 @@ test("leaves a censor that reports a pause, or itself as one of only a quorum", 
     assert.ok(windows[0]!.p99Millis <= 3_000, JSON.stringify(windows));
   }
 });
+
+const SLOW_CLUSTER_ISSUE = "docs/known-issues.md: the first timeout and one latency exceed 3 s";
+
+test(
+  "keeps its p99 within 3 s when f validators begin to censor in a slow cluster",
+  { todo: SLOW_CLUSTER_ISSUE },
+  async () => {
+    const latencies = { initialLatencyMillis: 1_800, onsetLatencyMillis: 1_800 };
+    const { windows } = await measureOnset({ ...STANDARD_SCENARIO, gatewayCount: 6, windowCount: 1, ...latencies });
+    assert.ok(windows[0]!.p99Millis <= 3_000, JSON.stringify(windows));
+  },
+);

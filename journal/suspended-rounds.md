@@ -42,6 +42,8 @@ blocks, and receipts paused for two whole seconds when it was needed. It could n
 The same four paused for 14 s before the change.
 
 **On 64 hosts,** with 21 killed: a validator with 1.5 cores never lagged, because it [sheds load](load-shedding.md), and the longest gap between blocks was 176 ms.
+One with 0.6 cores showed a defect, described below. After its fix, a host that lost 1.5 cores to other tenants suspended four times in a run with mixed lies, and each time came within
+seven blocks of its peers. The longest gap in that run was 418 ms. [Later host runs](host-runs-0.5.0.md) are recorded separately.
 
 ## Failures and wrong guesses
 

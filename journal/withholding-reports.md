@@ -41,6 +41,7 @@ holds only in version 4, and version 5 is tested against silence.
   needed the liars' units, with all their unlinked ancestors. On hosts, 60 KB to three gave seven stalls of 1 to 3.2 s and a window of 12.7 s, against 6.8 s without reports. The simulator's recipients were too fast to show it.
   A recipient now steps back to the round that its peers need. The wait is 1,500 ms, because linking costs more than any usual pause, and it is skipped if the awaited creators are disconnected or have passed the round.
   Simulated with three recipients at half the speed and pauses of 300 ms: 165; 1,396, against 154; 1,245 with silence. The recipient that is four times slower: 102; 4,065.
+  On hosts, the same attack then gave a window of 6.4 s, and 1.8 s from 10 s after the onset. What remains is the onset: the units that are linked before the reports arrive lack attestations.
 - **Any gap as evidence** also reported a creator that had merely been down. A unit in the gap must now be known.
 - Sending a withheld parent along with the own unit was not built: with many recipients, each validator would verify up to f² copies per round.
 

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Latencies here are in simulated time, so they do not depend on the machine. */
@@ -34,14 +35,22 @@ class TimedRunTest {
         assertThat(undefendedCoinCount).isPositive();
     }
 
-    /**
-     * A seed's choice of recipients changes its block interval by up to 4% either way. From version 5 on, a majority reports
-     * these creators, which the next test covers.
-     */
     @Test
     void relaysKeepTheFaultFreeBlockRateUnderWithholding() {
+        assertFaultFreeBlockRate("--lie WITHHOLD --protocol-version 4");
+    }
+
+    /** A known issue: a majority reports these creators, so their units complete no quorum. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void reportedWithholdersLeaveTheFaultFreeBlockRate() {
+        assertFaultFreeBlockRate("--lie WITHHOLD");
+    }
+
+    /** A seed's choice of recipients changes its block interval by up to 4% either way. */
+    private static void assertFaultFreeBlockRate(String lies) {
         List<Map<String, Long>> withheld = LongStream.rangeClosed(1, 8)
-                .mapToObj(seed -> measureLatency(seed, "--lie WITHHOLD --protocol-version 4"))
+                .mapToObj(seed -> measureLatency(seed, lies))
                 .toList();
 
         assertThat(withheld.stream()

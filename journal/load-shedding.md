@@ -69,7 +69,9 @@ Each row is one run, with other changes too, so none shows the gain of shedding 
 | 21 killed | `074c2f86`, the first rule | 3,521; 2,975 | The slowest host began 25 s late |
 | 21 killed beside a validator with 1.5 cores | `10bd417e` | 3,391; 1,649. Nothing refused | It shed checks after 2 s and gateways after 4 s, and never lagged. It lost its slot twice, for 3 s each, to seven hosts that were slower at that time |
 
-The rest of both misses was a storm of resends.
+The rest of both misses was a storm of resends. With the gateways' new failover and staging on demand (`444a8953`), 21 killed gave 1,234 ms at a steal of 0.8 cores.
+
+At the onset of withholding, blocks still took 1.1 to 1.4 s from decision to share on the median host, because every validator checks the liars' unattested units after their ordering. Checks at nice -5 were not tried.
 
 ## What failed
 

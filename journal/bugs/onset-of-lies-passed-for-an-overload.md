@@ -14,6 +14,8 @@ the first 3 s, but resends and the liars' copies filled the units, so there was 
 | Count each gateway's highest sequence number | It misses the envelopes that arrive out of order, and so understates the surge of a busy gateway |
 | A window of twice the offered rate times the latency | Under a real overload it grows without a bound |
 
+In the next runs, the last one without the fix had a window of 1.4 MB and 6,814 refusals, and the first with it 4 to 7 MB and 161. Their worst windows were 11.0 and 7.1 s, but only the first had a slow host.
+
 **Cost.** An overload that first halves the final rate, and never doubles it, keeps the large window for up to 12 s. That was not measured on real processes.
 
 **Test.** `CreditAllocatorTest.stallOfTheFinalRateIsNoOverloadAlthoughUnitsAreFull`.

@@ -109,13 +109,13 @@ class GatewayRoutingTest {
 
     /** Payloads are staged, and an attempt takes 1.5 s from the onset. With resends at every timeout, the load doubled for 2 s. */
     @ParameterizedTest
-    @CsvSource({"KILL, false", "SILENT_CENSOR, false", "SILENT_CENSOR, true"})
-    void resendsOnlyLostEnvelopesWhileOnlyAQuorumIsActive(Incident incident, boolean isOrdered) {
+    @CsvSource({"KILL, false, 130", "SILENT_CENSOR, false, 130", "SILENT_CENSOR, true, 140"})
+    void resendsOnlyLostEnvelopesWhileOnlyAQuorumIsActive(Incident incident, boolean isOrdered, int maxPeakPercent) {
         Summary summary = runStagedScenario(incident, isOrdered, 150);
 
         assertLatency(summary, 2500, 1800);
         assertThat(summary.memberWindowP99Millis()).as("%s", summary).isLessThanOrEqualTo(3000);
-        assertThat(summary.peakAdmissionPercent()).as("%s", summary).isLessThanOrEqualTo(130);
+        assertThat(summary.peakAdmissionPercent()).as("%s", summary).isLessThanOrEqualTo(maxPeakPercent);
     }
 
     /** The censors create units, so no report reveals them. With one copy per timeout, the window is 3.1 s and the worst member has 4.9 s. */

@@ -187,7 +187,8 @@ final class ActivityReports {
 
     /** True if the link's copies may still be in the gateway's own uplink, because a status call that follows them has no answer. */
     boolean isUplinkSuspect(Link link, long nowMillis) {
-        return !isSupported() || (link.isAwaitingStatus() && !isInactive(link, nowMillis));
+        return !isSupported()
+                || (link.computeSilenceMillis(nowMillis) > MAX_WAIT_MILLIS && !isInactive(link, nowMillis));
     }
 
     private boolean isAvoided(Link link, long nowMillis) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hedger {
     /** The age at which an envelope gets its second copy. A block's timestamp can still show that the first one was included. */
-    private static final long FIRST_AGE_MILLIS = 750;
+    static final long FIRST_AGE_MILLIS = 750;
 
     /** The fourth copy leaves 1.7 s of the promised latency. */
     private static final long STAGGER_MILLIS = 250;

@@ -322,6 +322,10 @@ final class LinkSelector {
         long maxRoundTripMillis = primaryLink.getRoundTripMillis() + timing.getLatencyMillis() / 8;
         Predicate<Link> isSuitable = isEligible.and(
                 link -> link.window.isLightlyLoaded() && link.getRoundTripMillis() <= maxRoundTripMillis);
+        if (timing.getLatencyMillis() < Hedger.FIRST_AGE_MILLIS) {
+            // An honest link's receipt precedes the first hedge, and a loss leaves time for several attempts.
+            return pool.findNearest(isSuitable);
+        }
         Link proven = pool.findNearest(isSuitable.and(link -> isProven(link, nowMillis)));
         if (proven != null) {
             return proven;

@@ -90,18 +90,29 @@ final class LossDetector {
             timeoutMillis = Math.max(2 * timing.getTimeoutMillis(), FlowParameters.PROMISED_LATENCY_MILLIS);
         }
         return Math.min(
-                computeStreamDeadlineMillis(link),
+                computeStreamDeadlineMillis(link, nowMillis),
                 Math.max(oldest.sentMillis, timing.getStallEndMillis()) + timeoutMillis + link.getRoundTripMillis());
     }
 
-    /** When the link must deliver a receipt that another link has delivered. This reveals a frozen validator early. */
-    private long computeStreamDeadlineMillis(Link link) {
+    /**
+     * When the link must deliver a receipt that another link has delivered. This reveals a frozen validator early. Liars that withhold
+     * their shares have each checkpoint before the honest validators, which need the slowest one's share.
+     */
+    private long computeStreamDeadlineMillis(Link link, long nowMillis) {
         long lagStartMillis = sources.findLagStartMillis(link);
         return lagStartMillis == Long.MAX_VALUE
                 ? Long.MAX_VALUE
                 : Math.max(lagStartMillis, timing.getStallEndMillis() + timing.getTimeoutMillis())
-                        + timing.getTimeoutMillis() / 3
+                        + computeMaxStreamLagMillis(link, nowMillis)
                         + link.getRoundTripMillis();
+    }
+
+    private long computeMaxStreamLagMillis(Link link, long nowMillis) {
+        if (reports.isInQuorum(link, nowMillis)) {
+            return FlowParameters.PROMISED_LATENCY_MILLIS;
+        }
+        boolean isStrict = isOrdered || link.isOnTrial || link.wasInactive || link.equals(selector.findPrimary());
+        return timing.getTimeoutMillis() / (isStrict ? 3 : 2);
     }
 
     /** Updates the link's state, and queues the envelopes to resend. */
@@ -110,7 +121,7 @@ final class LossDetector {
         if (oldest != null && nowMillis - oldest.sentMillis > link.getRoundTripMillis() + REFUSAL_DELAY_MILLIS) {
             link.window.recordAcceptance();
         }
-        if (nowMillis >= computeStreamDeadlineMillis(link)) {
+        if (nowMillis >= computeStreamDeadlineMillis(link, nowMillis)) {
             markFaulty(link, nowMillis);
         }
         if (nowMillis < computeDeadlineMillis(link, nowMillis)) {
@@ -179,7 +190,6 @@ final class LossDetector {
                 if (copy.state == EnvelopeCopy.State.IN_FLIGHT || link.isOnTrial) {
                     link.delayCount = 0;
                 }
-                link.window.recordInclusion(envelope.getSizeBytes());
                 pool.recordInclusion(link);
             } else if (copy.sentMillis < sentMillis && isTooOld(copy, blockMillis)) {
                 markFaulty(link, nowMillis);
@@ -189,6 +199,8 @@ final class LossDetector {
                 nextProbeMillis = nowMillis;
             }
         }
+        // A window that grew only with certain inclusions would stay small as long as hedges are sent.
+        included.link.window.recordInclusion(envelope.getSizeBytes());
         includedSentMillis = Math.max(includedSentMillis, sentMillis);
         if (!envelope.isResumed) {
             Link primary = selector.findPrimary();

@@ -50,6 +50,9 @@ A payload that reaches three honest validators is never confirmed and costs noth
 | | `trust-staged-key` | `PayloadAttackTest` |
 | `progress_outcomes` | `forget-staged-envelopes` | Seed 8 |
 
+Of the 38 earlier planted bugs, 30 were caught again, within 108 seeds. `no-key-directory-retry` survived about 120 seeds, of the script's 5,000, before the run was stopped. In as many,
+`obsolete-next-session` violated `agreement` (seed 89, which passes without it), and not yet `no_forgery`. The six with scripted tests were not run again.
+
 **Seeds rarely reach `confirmed_parents` and `bounded_log`:** they checked no unit in 300 seeds, and 72 in another 900. Both need a `gc_depth` of 16, a demand of 20 rounds, and a liar without a confirmed payload in 96 rounds.
 `bounded_log` covers unconfirmed units only. The pacer bounds the confirmed ones, and no invariant checks it, because its pool exceeds what small clusters send. Timed runs print `logged_liar_kb`.
 

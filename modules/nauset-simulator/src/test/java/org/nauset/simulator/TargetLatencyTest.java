@@ -51,6 +51,7 @@ class TargetLatencyTest {
         Map<String, Long> summary =
                 TimedRunTest.measureLatency(seed, 7, "--profile atlantic --fault-at-seconds 4 " + options);
 
+        assertThat(summary).containsEntry("refused_count", 0L);
         assertThat(summary.get("worst_window_p99_ms")).as("%s", summary).isLessThan(PROMISED_P99_MILLIS);
         assertThat(summary.get("worst_member_p99_ms")).as("%s", summary).isLessThan(PROMISED_P99_MILLIS);
     }

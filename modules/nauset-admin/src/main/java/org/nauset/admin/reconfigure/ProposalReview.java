@@ -83,7 +83,9 @@ public final class ProposalReview {
                 ? Optional.empty()
                 : Optional.of(
                         "Warning: clients of %s lack protocol_version=%s, and will stop working until they are upgraded. The validators' logs name them."
-                                .formatted(names, ProtocolRules.REQUIRED_CLIENT_VERSION));
+                                .formatted(
+                                        names,
+                                        Math.min(next.protocolVersion(), ProtocolRules.REQUIRED_CLIENT_VERSION)));
     }
 
     /** One line per difference, then the margins. Call {@link #checkProposal} first. */

@@ -21,6 +21,8 @@ import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.CoreTuning;
 import org.nauset.consensus.staging.StagingLimits;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
+import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.unit.UnitPayload;
 
@@ -212,6 +214,28 @@ class StagedPayloadsTest {
         stagePayload(Bytes.wrap(forged), List.of(0));
 
         assertThat(votes).hasSize(1);
+    }
+
+    /** Such envelopes cost no check now, and one at every validator when they are ordered after their enrolment. */
+    @Test
+    void floodOfUnknownGatewaysGetsVotesForOnePayloadAtATime() {
+        startWithLiar();
+        Set<PayloadKey> heldKeys = new HashSet<>();
+        observeVotes(0, vote -> heldKeys.add(vote.key()));
+        Envelope envelope = Envelope.sign(
+                cluster.getSigningContext(),
+                cluster.keys.gatewayKeys().getFirst(),
+                EntryKind.INSTRUCTION,
+                /* isOrdered= */ false,
+                Digest.ZERO,
+                0,
+                List.of(Bytes.EMPTY));
+
+        for (int count = 0; count < 8; count++) {
+            stagePayload(UnitPayload.encode(Collections.nCopies(300 + count, envelope)), List.of(0));
+        }
+
+        assertThat(heldKeys).hasSize(1);
     }
 
     /** Every quorum needs each of the three validators. */

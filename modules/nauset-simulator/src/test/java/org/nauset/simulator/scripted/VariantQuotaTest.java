@@ -15,6 +15,7 @@ import org.nauset.consensus.message.Alert;
 import org.nauset.consensus.message.AlertShare;
 import org.nauset.consensus.message.FetchRequest;
 import org.nauset.consensus.message.ForkProofMessage;
+import org.nauset.consensus.message.LagNotice;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.PeerNetwork;
@@ -244,6 +245,7 @@ class VariantQuotaTest {
         // Validator 0 lacks one creator's units and downloads no block, so the later rounds stay pending.
         lagging.dropDeliveries(delivery -> delivery.recipient() == 0
                 && (delivery.message() instanceof PeerStatus
+                        || delivery.message() instanceof LagNotice
                         || (delivery.message() instanceof UnitMessage unit
                                 && unit.unit().getHeader().creator() == 1)));
         lagging.runFor(4000);

@@ -70,7 +70,7 @@ had shrunk. The validators had changed too, so neither run isolates the client.
 
 With the dissenters, and with changed validators again, silent censors had a window of 1,731 ms on hosts and a worst member of 2,295, without extra envelopes. Mixed lies had 7,071 ms, with first copies that took 3 to 5 s.
 **The fault-free p99 per second rose** in those runs, from 550 to 620 ms in 0.4.0 to 830 to 990. The cause is not known. One suspect was that busy gateways had stopped spreading to unproven links, so they now
-do that again while their latency is below 750 ms. That was not measured on hosts.
+do that again while their latency is below 750 ms. That was not measured on hosts, and the model shows no rise at all: 400 ms with and without it, against 410 for the old client, with 4,500 gateways.
 
 ## Wrong guesses and rejected options
 
@@ -96,6 +96,7 @@ do that again while their latency is below 750 ms. That was not measured on host
 
 - **Active censors still cost a peak of about 180% for 2 s,** somewhat more than before, and so does a sudden slowdown without any fault. No report can reveal a validator that creates units.
 - Ordered gateways peak at 136% beside silent censors. Their test first allowed 130%, and now allows 140%.
+- Silent censors beside a slow validator stay an expected failure of `TargetLatencyTest`: the window is 2,500 ms, but the worst member has 3,997.
 - **The worst member's window** exceeds 3 s beside active censors. A censor that served until the onset looks healthy until its last honest receipt, one slow attempt later.
 - **Attempts above about 1.9 s,** as on `global` with staging, leave no time after a timeout. Only permanent second copies would help.
 - The three expected failures of `LatencyPromiseTest` for lies remain. Mixed lies on `global` passed its four seeds in two versions, but other seeds and small changes gave 2.7 to 3.4 s, and the last version fails. One test has

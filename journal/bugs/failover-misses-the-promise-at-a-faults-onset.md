@@ -11,4 +11,4 @@
 
 **Fix.** `Hedger` sends staggered copies of what no proven link has, and `ActivityReports` limits them to the number of possible liars. An ordered gateway gives each link a timeout. See [hedged-failover](../hedged-failover.md).
 
-**Tests.** `GatewayRoutingTest.resendsOnlyLostEnvelopesWhileOnlyAQuorumIsActive` and `hedgesInTimeWhileActiveValidatorsCensor`; `TargetLatencyTest.keepsThePromiseUnderSilentCensorsBesideASlowValidator`. Mixed lies on `global` remain an expected failure.
+**Tests.** `GatewayRoutingTest.resendsOnlyLostEnvelopesWhileOnlyAQuorumIsActive` and `hedgesInTimeWhileActiveValidatorsCensor`. Mixed lies on `global`, and the worst member under silent censors beside a slow validator, remain expected failures.

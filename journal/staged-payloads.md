@@ -18,7 +18,7 @@ On 64 hosts, `atlantic`, the standard load, one run each, in ms. These builds st
 | Separate payloads, names trusted (unsafe) | 590 / 820 | 1.81 | 5,123 / 2,500 | |
 | The same with BLS certificates | 730 / 1,030 | 2.21 | 6,515 / 2,193 | 6,600 / 6,100 |
 | Staging, always | 669 / 1,024 | 1.80 | | 6,799 / 2,119 |
-| **Staging on demand** | See the host runs | | | |
+| **Staging on demand,** with the new gateways | 407 / 886 | 1.58 | 1,731 to 1,807 | 3,941 to 6,355 |
 
 - **Certificates** cost 0.4 cores, above the limit of 0.3 that the plan had set, on hosts whose CPU time decides the round. They also change which entries a block holds, so a bug in them could lose or forge a payment, and activation cannot be undone.
 - **Acknowledgements in units** need a slot table in snapshots, and were not built.
@@ -48,6 +48,8 @@ Simulated with 22 validators, two of them slow: `--scaled-from 64 --rate 10000 -
 
 The last row costs time, and is kept. Without it, honest creators whose burst had caused the demand stayed unlinked for `gc_depth` rounds: four busy validators of 16 finalized 600 of 96,000 instructions.
 
+On one idle machine without faults (M1), alternating with release 0.4.0, the p99 was 616, 695 and 596 ms against 912, 431 and 645. The p50 was 281 to 286 ms against 283 to 311. Nothing was refused or staged.
+
 ## Smaller choices
 
 | Choice | Evidence |
@@ -76,6 +78,7 @@ The last row costs time, and is kept. Without it, honest creators whose burst ha
 
 - **On links of 20 Mbit/s with the default unit limit, version 5 is slower than version 4 under a withheld flood,** which took 0.5 s there because those liars overflowed their windows and were never linked. One confirmed payload of 700 KB
   stops such a cluster for 1 to 2 s. Only a `max_unit_bytes` that suits the link bounds that.
+- The first limit was measured before the withholding reports. With them, the simulated M4 takes 0.7 s, but the tests on 12 Mbit/s still fail: mixed lies give 18.2 s, against 12.5 s in release 0.4.0.
 - A creator that restarts twice within 200 rounds, with full payloads staged each time, fills its peers' windows until the first ones expire.
 - A creator that stages an identical payload twice within 96 rounds can be taken for a reuser by a peer whose votes trail (by reading).
 - Liars can report every honest creator as a withholder. A lone busy one among idle ones then has one payload open at a time.

@@ -68,3 +68,92 @@ All runs used protocol version 5 on one cluster of AMD hosts. Builds up to `66d9
 - That one block of the mixed lies took 2.5 s to execute on every host. The three hosts examined all had their signature checks at nice 10; the median was 384 ms.
 - That 6 to 13% of staged payloads never entered a unit. The trace lacked the event for units that were not sent by broadcast.
 - That 1.5 cores make a validator lag on these hosts. The virtual network runs outside that limit, and the validator shed its checks and gateways within 4 s.
+
+## Second series: the targets
+
+Two such clusters ran side by side, A and B, so that the runs fitted the time. Together, with ten more hosts, they also held 150 validators.
+All were AMD hosts; in the large run, twelve validators had four cores of an eight-core host. Rows use version 5 unless they say otherwise. The builds follow each other in the order `65826c02`, `444a8953`, `af7354c3`, `dc810e87`,
+so the repeats of a scenario are **not all of one build**. For mixed lies, in both series, the p50 and the settled p99 count from the last liar's start, 2 s after the others.
+
+| Build | Scenario | p50 | Window | Settled | Refused | Cores | Steal | Orders | Note |
+|---|---|---|---|---|---|---|---|---|---|
+| `dc810e87` | A: No fault | 407 | 909 | 873 | 0 | 1.58 | 1.3 | 64 | p99 886 |
+| `444a8953` | B: 21 killed | 713 | 1,234 | 1,084 | 0 | 1.55 | 0.8 | 43 | |
+| `dc810e87` | A: 21 killed | 689 | 1,265 | 1,053 | 0 | 1.55 | 0.4 | 43 | |
+| `dc810e87` | B: 21 killed | 685 | 1,196 | 1,061 | 0 | 1.56 | 0.4 | 43 | |
+| `af7354c3` | B: 21 killed, 1% loss | 1,326 | 1,922 | 1,882 | 0 | 1.35 | 1.0 | 43 | A new build was copied to the hosts during the run |
+| `444a8953` | A: Silent censors | 700 | 1,731 | 1,076 | 0 | 1.50 | 0.5 | 43 | Worst member 2,295 |
+| `af7354c3` | A: Silent censors | 771 | 1,807 | 1,180 | 0 | 1.44 | 1.0 | 43 | Worst member 2,020. A new build was copied during the run |
+| `dc810e87` | B: Silent censors | 769 | 1,739 | 1,181 | 0 | 1.45 | 0.3 | 43 | Worst member 2,289 |
+| `444a8953` | A: T15, 21 killed | 924 | 2,155 | 1,277 | 0 | 1.57 | 0.4 | 43 | 300 Mbit/s. The p99 before the kill fell from 1,450 to 716 |
+| `444a8953` | B: T18 | 911 | 1,462 | 1,276 | 0 | 1.34 | 1.6 | 43 | The host with 1.5 cores never lagged |
+| `444a8953` | A: T18 with 0.6 cores | 4,239 | **15,423** | 8,095 | 197,186 | 1.73 | 1.5 | 43 | It lagged. No receipt for 3,761 ms |
+| `65826c02` | B: 60 KB to 3 | 1,308 | **6,355** | 1,815 | 5 | 1.92 | 0.8 | 43 | |
+| `444a8953` | A: 60 KB to 3, **version 4** | 6,047 | **26,607** | 16,719 | 473,154 | 1.68 | 0.3 | 43 | 15 unfinished after a drain of 20 s |
+| `af7354c3` | A: 60 KB to 3 | 1,361 | **3,941** | 2,247 | 0 | 1.95 | 0.9 | 43 | |
+| `af7354c3` | B: 60 KB to 3 | 1,287 | **4,031** | 1,706 | 0 | 1.90 | 0.8 | 43 | |
+| `65826c02` | A: Mixed lies | 2,353 | **11,023** | 3,621 | 6,814 | 2.28 | 1.5 | 43 | One honest validator was catching up at the onset |
+| `444a8953` | B: Mixed lies | 1,329 | **7,071** | 1,741 | 161 | 2.30 | 0.3 | 43 | |
+| `444a8953` | B: Mixed lies, **version 4** | 1,223 | **5,367** | 2,007 | 120 | 2.25 | 0.3 | 43 | |
+| `af7354c3` | B: Mixed lies | 1,469 | **6,543** | 2,367 | 4 | 2.29 | 1.4 | 43 | |
+| `af7354c3` | A: Mixed lies | 1,276 | **5,903** | 1,724 | 13 | 2.22 | 0.6 | 43 | |
+| `dc810e87` | A: Mixed lies | 1,993 | **7,819** | 4,395 | 276 | 2.29 | 1.9 | 43 | Hosts were added to the network during the run |
+| `dc810e87` | B: Full units to 22 | 1,688 | **9,975** | 4,147 | 448 | 2.39 | 0.4 | 43 | Likewise. Generator lag 237 ms, at most 14 of it in the library |
+| `dc810e87` | 150 validators, 49 mixed liars | 2,821 | **16,143** | 7,615 | 258,449 | 2.33 | 1.1 | 101 | Heap 1,168 MiB. No trace |
+
+**Not run,** because the budget for hosts was spent: every run on `global`, the capacity (T6), an overload after the change to credit, frozen validators, 150 validators without a fault, T15 with censors, the other sizes and
+recipient counts of withheld units, each lie alone, and the unattested flood on a final build. Version 4 ran only once each under mixed lies and 60 KB, and never with kills or silent censors.
+
+### Answers
+
+1. **For crashes and silent censors, yes. For active liars, no.** T3, T4, T15 with 21 killed and silent censors held in every run, with no refusal. Under active liars the first 5 to 15 s miss, and the p99 then falls below about 2.5 s.
+2. **Under the 60 KB attack, yes:** 3.9 s against 26.6 s on the same hosts, with no refusal against 473,000. **Under mixed lies, no:** version 4's one run had 5.4 s, and version 5 had 6.5 and 7.1 s on the same hosts. Both settled near 2 s.
+   Release 0.4.0 had 3.9 to 4.5 s under mixed lies and 5.3 s under full units to 22, on [other hosts](where-the-time-goes.md), against 5.9 to 7.8 s and 10.0 s here.
+3. **Without faults, the p99 is 886 ms against 574 ms** for release 0.4.0 on the first series' hosts, which misses T1 by 62 ms. The median rose by 21 ms, and the CPU time did not rise. 150 validators are much slower than in release 0.4.0's one run, on other hosts.
+
+## Where the time goes
+
+The limits are [as before](where-the-time-goes.md#the-table): a p99 of 333 ms without faults, and about 600 ms with exactly q validators. Each column covers one run, from the onset to the end. The build is `dc810e87`, or `af7354c3` for 60 KB.
+Where the trace lacks a unit's send time, its first arrival stands in for it.
+
+| | No fault | 21 killed | Silent censors | 60 KB to 3 | Mixed lies | Full units to 22 |
+|---|---|---|---|---|---|---|
+| **Receipt: p50 / p99, ms** | 407 / 886 | 689 / 1,137 | 769 / 1,486 | 1,287 / 3,403 | 1,993 / 6,359 | 1,688 / 8,119 |
+| *Phases: ms from a round's start until half / 90% / all of the honest validators have* | | | | | | |
+| sent their unit | 10 / 25 / 116 | 8 / 25 / 42 | 8 / 31 / 52 | 10 / 43 / 89 | 19 / 86 / 242 | 14 / 68 / 126 |
+| decided its block | 189 / 202 / 266 | 318 / 335 / 346 | 346 / 373 / 389 | 466 / 499 / 523 | 540 / 620 / 932 | 372 / 421 / 489 |
+| sent their share | 198 / 214 / 304 | 330 / 345 / 366 | 356 / 384 / 408 | 482 / 520 / 566 | 712 / 807 / 982 | **683** / 752 / 834 |
+| certified the block | 256 / 269 / 339 | 433 / 450 / 467 | 476 / 503 / 526 | 632 / 669 / 719 | 782 / 821 / 1,079 | 905 / 939 / 982 |
+| **A round's critical path, ms** | **62** | **107** | **118** | **158** | **212** | **144** |
+| propagation | 43 | 65 | 59 | 59 | 41 | 40 |
+| sending, beyond propagation | 6 | 21 | 41 | 60 | 44 | 28 |
+| signing and fsync | 9 | 16 | 14 | 28 | 47 | 20 |
+| waiting for missing parents | 0 | 0 | 0 | 3 | **46** | 14 |
+| waiting for votes | 0 | 0 | 0 | 0 | 7 | 1 |
+| own pacing | 2 | 4 | 3 | 6 | 15 | **35** |
+| queues and admission | 1 | 2 | 1 | 2 | 12 | 5 |
+| *A staged payload, median ms* | Not staged | Not staged | Not staged | | | |
+| until a quorum holds it | | | | 142 | 204 | 173 |
+| then until it is confirmed | | | | 68 | 105 | 93 |
+| then until its unit | | | | 110 | 183 | 100 |
+| *The median honest validator* | | | | | | |
+| computes, cores of 4; its whole host | 1.57; 2.58 | 1.55; 2.40 | 1.46; 2.32 | 1.93; 2.99 | 2.36; **3.54** | 2.43; **3.67** |
+| sends, MB/s of 125 | 17 | 11 | 21 | 27 | 31 | 28 |
+| is in fsync | 7% | 4% | | 6% | 7% | 8% |
+| waits for peers' units | 83% | 92% | 92% | 90% | 67% | 55% |
+| **The last one** | Three hosts with a steal of 1.2 to 1.3 sent 79% of the last shares | No host on more than 10% of the path | One host on 15% | One host on 10% | One host on 12%; steal 1.9 | No host on more than 5% |
+
+With 21 killed, the p99 is within twice its limit. Under active liars the bottleneck has moved from waiting for their units to the hosts' CPU time at the onset.
+
+## What stands in the way
+
+| Miss | Cause | Measurement |
+|---|---|---|
+| Mixed lies, 5.9 to 7.8 s | The onset saturates every host. Forks, checks, failover and newly compiled code coincide, and staging adds its steps to rounds that are already slow. First copies then exceed the gateways' timeout, and their resends prolong the overload | In the first 8 s of the last run, the median host used 3.76 of 4 cores, and rounds took 254 ms, 79 of them for missing parents. A payload took 2.6 s to its checkpoint at the median, and 4.5 s at the 99th percentile. Honest validators accepted 47,000 to 59,000 envelopes a second for 14 s. In two runs the p99 rose above 3 s again about 17 s after the onset |
+| 60 KB to 3, 3.9 and 4.0 s | The same, more mildly. The liars act as censors, so a moved envelope needs a timeout and then a staged attempt | A payload took 1.6 to 1.8 s in the first 4 s. Accepted envelopes peaked at 67,000 and 77,000 a second. The p99 was above 3 s for 4 and 8 s |
+| Full units to 22, 10.0 s | Blocks wait for execution at the onset. By reading, they hold the liars' units of the rounds before staging is enforced, which nobody has attested, so every validator checks all of their signatures | The blocks decided 2 s after the onset took 2.3 to 2.8 s from decision to share at the median host, and receipts stopped for 2.6 s. Hosts used 3.76 cores, and checked 13,600 signatures a second |
+| 150 validators with 49 liars, 16.1 s | The hosts have no spare CPU time even before the fault, so the overload is longer | The median host used 3.57 cores before the fault, with 4,800 flushes a second, and the p99 was 1.1 to 1.5 s. Rounds fell to 1 to 3 a second for 12 s. Signature checks limited the credit of 58 to 93 of the 101 honest validators |
+| A validator that has lagged, 15.4 s | Receipts paused for 3.8 s when the quorum needed it, and it then carried too few rounds. The cluster's overload is refused too late to keep accepted instructions under 3 s | With 0.6 cores it was on 33% of the critical path, at 2 to 4 rounds a second. T18's own 1.5 cores did not make it lag, so that pass does not test the catch-up |
+| No fault, 886 ms | Unproven. Gateways that have left their member's validator seem not to return | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Thirteen of those 19 validators accepted at most half of their member's load, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
+
+**Wrong guess:** that the runs on `global` would fit after the others. Their hosts were started, and given back unused.

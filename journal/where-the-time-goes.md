@@ -4,6 +4,8 @@ Model-written. Commit `970ee895` with [`1-trace-and-switches.patch`](separate-pa
 default settings, 9,000 gateways and 40,000/s, for 35 s after 30 s of warm-up. Each figure is one run. **The guests lose up to 2.7 of their 4 cores to other tenants (*steal*), which moves
 between them within minutes, and can change a result fourfold.** Read every row beside its steal.
 
+[Release 0.5.0](host-runs-0.5.0.md#where-the-time-goes) repeats the table.
+
 ## The table
 
 The limit is a modelled p99 of 333 ms without faults: the wait for a unit and five message delays, with free computing ([fault-free-tail](fault-free-tail.md)). With exactly q validators a round needs

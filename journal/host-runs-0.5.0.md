@@ -106,7 +106,7 @@ recipient counts of withheld units, each lie alone, and the unattested flood on 
 
 ### Answers
 
-1. **For crashes and silent censors, yes. For active liars, no.** T3, T4, T15 with 21 killed and silent censors held in every run, with no refusal. Under active liars the first 5 to 15 s miss, and the p99 then falls below about 2.5 s.
+1. **For crashes and silent censors, yes. For active liars, no.** T3, T4, T15 with 21 killed and silent censors held in every run, with no refusal. Under active liars the first 4 to 16 s miss. The p99 then falls to about 2 s, but rose above 3 s again in three runs.
 2. **Under the 60 KB attack, yes:** 3.9 s against 26.6 s on the same hosts, with no refusal against 473,000. **Under mixed lies, no:** version 4's one run had 5.4 s, and version 5 had 6.5 and 7.1 s on the same hosts. Both settled near 2 s.
    Release 0.4.0 had 3.9 to 4.5 s under mixed lies and 5.3 s under full units to 22, on [other hosts](where-the-time-goes.md), against 5.9 to 7.8 s and 10.0 s here.
 3. **Without faults, the p99 is 886 ms against 574 ms** for release 0.4.0 on the first series' hosts, which misses T1 by 62 ms. The median rose by 21 ms, and the CPU time did not rise. 150 validators are much slower than in release 0.4.0's one run, on other hosts.
@@ -154,6 +154,6 @@ With 21 killed, the p99 is within twice its limit. Under active liars the bottle
 | Full units to 22, 10.0 s | Blocks wait for execution at the onset. By reading, they hold the liars' units of the rounds before staging is enforced, which nobody has attested, so every validator checks all of their signatures | The blocks decided 2 s after the onset took 2.3 to 2.8 s from decision to share at the median host, and receipts stopped for 2.6 s. Hosts used 3.76 cores, and checked 13,600 signatures a second |
 | 150 validators with 49 liars, 16.1 s | The hosts have no spare CPU time even before the fault, so the overload is longer | The median host used 3.57 cores before the fault, with 4,800 flushes a second, and the p99 was 1.1 to 1.5 s. Rounds fell to 1 to 3 a second for 12 s. Signature checks limited the credit of 58 to 93 of the 101 honest validators |
 | A validator that has lagged, 15.4 s | Receipts paused for 3.8 s when the quorum needed it, and it then carried too few rounds. The cluster's overload is refused too late to keep accepted instructions under 3 s | With 0.6 cores it was on 33% of the critical path, at 2 to 4 rounds a second. T18's own 1.5 cores did not make it lag, so that pass does not test the catch-up |
-| No fault, 886 ms | Unproven. Gateways that have left their member's validator seem not to return | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Thirteen of those 19 validators accepted at most half of their member's load, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
+| No fault, 886 ms | Unproven. Gateways that have left their member's validator seem not to return | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Fourteen of those 19 validators accepted about half of their member's load or less, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
 
 **Wrong guess:** that the runs on `global` would fit after the others. Their hosts were started, and given back unused.

@@ -18,7 +18,7 @@ On 64 hosts, `atlantic`, the standard load, one run each, in ms. These builds st
 | Separate payloads, names trusted (unsafe) | 590 / 820 | 1.81 | 5,123 / 2,500 | |
 | The same with BLS certificates | 730 / 1,030 | 2.21 | 6,515 / 2,193 | 6,600 / 6,100 |
 | Staging, always | 669 / 1,024 | 1.80 | | 6,799 / 2,119 |
-| **Staging on demand,** with the new gateways | 407 / 886 | 1.58 | 1,731 to 1,807 | 3,941 to 6,355 |
+| **Staging on demand,** with the new gateways | 407 / 886 | 1.58 | 1,731 to 1,807 | 3,941 to 4,031 |
 
 - **Certificates** cost 0.4 cores, above the limit of 0.3 that the plan had set, on hosts whose CPU time decides the round. They also change which entries a block holds, so a bug in them could lose or forge a payment, and activation cannot be undone.
 - **Acknowledgements in units** need a slot table in snapshots, and were not built.

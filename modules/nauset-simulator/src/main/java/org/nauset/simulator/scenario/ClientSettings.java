@@ -9,12 +9,14 @@ import org.nauset.client.ClientConfig;
  * The settings of every gateway.
  *
  * @param gatewaysPerContext has no effect, because the client library keeps gateways independent within one context
+ * @param submitsSynchronously true if the lab calls {@code submit} in place of {@code submitAsync}
  * @param creditIgnoringMembers their gateways send without credit
  * @param creditHoardingMembers each of their gateways also requests all the credit of one validator, and uses none
  */
 public record ClientSettings(
         int maxInFlightInstructions,
         int gatewaysPerContext,
+        boolean submitsSynchronously,
         List<Integer> creditIgnoringMembers,
         List<Integer> creditHoardingMembers) {
     public ClientSettings {

@@ -26,7 +26,7 @@ public final class ScenarioFile {
              "reader_count": 0, "late_readers": [], "protocol_version": %s}
             """.formatted(ProtocolRules.NEWEST_VERSION);
     private static final ClientSettings CLIENT_DEFAULTS =
-            new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1, List.of(), List.of());
+            new ClientSettings(GatewaySettings.DEFAULTS.maxInFlightInstructions(), 1, false, List.of(), List.of());
     private static final String BURST_DEFAULTS = """
             {"gateways": [], "members": [], "file_instructions": 1}
             """;

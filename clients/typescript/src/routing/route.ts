@@ -9,6 +9,7 @@ import { RateWindow } from "./rate-window.js";
 
 const GRANT_LIFETIME_MILLIS = 1_000;
 const STATEMENT_LIFETIME_MILLIS = 3_000;
+const REFRESH_INTERVAL_MILLIS = 1_000;
 const STATUS_RETRY_MILLIS = 500;
 const MAX_BATCH_MILLIS = 500;
 const MIN_PAUSE_MILLIS = 250;
@@ -49,6 +50,7 @@ export class Route {
   private hasStatus = false;
   private stream: SubmitStream | undefined;
   private sentCost = 0;
+  private sendMillis = -Infinity;
   private limit = 0;
   private supply: Supply | undefined;
   private statusMillis = -Infinity;
@@ -146,6 +148,7 @@ export class Route {
       this.stream = this.link.channel.openSubmitStream(scope.signal);
       void this.readResponses(this.stream).finally(() => scope.abort());
     }
+    this.sendMillis = this.cluster.clock.getMillis();
     this.sentCost += envelopes.reduce((sum, envelope) => sum + envelope.cost, 0);
     this.limit = this.hasStandingCredit() ? this.limit : 0;
     this.requestMillis = requestedCost > 0 ? this.cluster.clock.getMillis() : undefined;
@@ -156,6 +159,14 @@ export class Route {
     );
     const creditRequest = { cost: requestedCost, hasPriority };
     this.stream.writeRequest({ envelopes: envelopes.map((envelope) => envelope.encoded), creditRequest });
+  }
+
+  /** A validator restores standing credit only in reply to a request. An empty one reserves nothing while its shortage lasts. */
+  refreshCredit(nowMillis: number): void {
+    const isDue = nowMillis - this.sendMillis >= REFRESH_INTERVAL_MILLIS;
+    if (isDue && this.requestMillis === undefined && this.getCredit(nowMillis) === 0) {
+      this.sendRequest([], 0, false);
+    }
   }
 
   recordDelivery(): void {

@@ -99,6 +99,9 @@ export class Sender {
     if (waitingCost > 0 && mayRequest) {
       hasSent = this.requestCredit(routes, waitingCost, nowMillis) || hasSent;
     }
+    if (waitingCost === 0 && hasSent && !this.suspectsOverload(nowMillis)) {
+      primary?.refreshCredit(nowMillis);
+    }
     this.requestHedgeCredit(hedges, nowMillis);
     if (hasSent && mayRequest) {
       this.nextRequestMillis =

@@ -346,3 +346,17 @@ for (const validatorCount of [4, 10]) {
     assert.ok(latencyMillis < 2_500 + 3_000, `latencyMillis=${latencyMillis}`);
   });
 }
+
+test("returns to its own validator after a shortage there", async (context) => {
+  const { cluster, gateway } = await openWarmGateway(context);
+  const home = cluster.validators[0]!;
+  home.credit.setSupply("SCARCE", 100_000);
+  await offerLoad(cluster, gateway, 10, 5);
+  home.credit.setSupply("STANDING");
+  await offerLoad(cluster, gateway, 10, 5);
+  const earlierCount = home.receivedContents.length;
+
+  const results = await offerLoad(cluster, gateway, 10, 5);
+
+  assert.equal(home.receivedContents.length - earlierCount, results.length);
+});

@@ -19,9 +19,11 @@ import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Attributes;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.grpc.Credit;
 import org.nauset.protocol.grpc.CreditRequest;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.protocol.grpc.GatewayStatus;
+import org.nauset.protocol.grpc.SubmitResponse;
 
 /** Sixteen validators in simulated time, so f is 5, with one gateway's entries. Receipt streams are slower than other calls. */
 public final class ScriptedClusterPorts extends StalledClusterPorts {
@@ -58,6 +60,8 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         ENDLESS_MESSAGE,
         /** Reports its entries, and streams none. */
         WITHHOLDING,
+        /** Grants credit only after 0.5 s. Afterwards, only a reply to a request restores standing credit. */
+        SCARCE,
         PRUNED
     }
 
@@ -67,6 +71,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
     private final List<Receipt> receipts = new ArrayList<>();
     private final List<Long> sentSequences = new ArrayList<>();
+    private final List<Integer> recipients = new ArrayList<>();
     private final Map<Long, Receipt> receiptsBySequence = new HashMap<>();
     private boolean isRevoked;
     private boolean hasLookupDelays;
@@ -132,6 +137,11 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         return List.copyOf(sentSequences);
     }
 
+    /** The validator of each copy of an envelope. */
+    public List<Integer> listRecipients() {
+        return List.copyOf(recipients);
+    }
+
     /** Validators with the fault PRUNED refuse the streams below this ordinal, and always those from 0. */
     public void setPrunedCount(int prunedCount) {
         this.prunedCount = prunedCount;
@@ -163,6 +173,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         private int streamCount;
         private int statusCount;
         private boolean isClosed;
+        private boolean lacksCredit;
 
         Connection(int validatorIndex, Listener listener, GatewayConnection countedConnection) {
             this.validatorIndex = validatorIndex;
@@ -183,6 +194,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
                 scheduleReply(STATUS_TIMEOUT_MILLIS, () -> listener.handleStatus(null), listener::handleFailure);
                 return;
             }
+            lacksCredit |= getFault() == Fault.SCARCE;
             long lowestOpenSequence = 0;
             while (findReceipt(lowestOpenSequence).isPresent()) {
                 lowestOpenSequence++;
@@ -191,6 +203,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
             GatewayStatus status = switch (getFault()) {
                 case STALE -> null;
                 case DENYING, LAGGING -> GatewayStatus.getDefaultInstance();
+                case SCARCE -> GatewayStatus.newBuilder().setInitialCredit(0).build();
                 default ->
                     GatewayStatus.newBuilder()
                             .setLowestOpenSequence(lowestOpenSequence + excess)
@@ -230,8 +243,21 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
             envelopes.forEach(envelope -> LongStream.range(envelope.getFirstSequence(), envelope.getEndSequence())
                     .forEach(sentSequences::add));
+            envelopes.forEach(envelope -> recipients.add(validatorIndex));
             if (getFault() == Fault.SATURATED || getFault() == Fault.CUT_OFF) {
                 return;
+            }
+            if (lacksCredit) {
+                lacksCredit = getFault() == Fault.SCARCE;
+                Credit credit = Credit.newBuilder()
+                        .setLimit(lacksCredit ? creditRequest.getCost() : Long.MAX_VALUE)
+                        .setSupply(lacksCredit ? Credit.Supply.SCARCE : Credit.Supply.STANDING)
+                        .build();
+                scheduleReply(
+                        lacksCredit ? 500 : 1,
+                        () -> listener.handleResponse(
+                                SubmitResponse.newBuilder().setCredit(credit).build()),
+                        listener::handleFailure);
             }
             scheduleReply(
                     1,

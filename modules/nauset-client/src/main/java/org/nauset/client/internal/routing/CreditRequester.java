@@ -119,6 +119,9 @@ final class CreditRequester {
             link.credit.isNeeded = false;
         }
         if (waitedMillis < 0 || candidates.isEmpty()) {
+            if (!suspectsOverload(nowMillis)) {
+                candidates.forEach(link -> link.credit.refreshCredit(link.getLastSendMillis(), nowMillis));
+            }
             return Long.MAX_VALUE;
         }
         boolean isSuspected = suspectsOverload(nowMillis);

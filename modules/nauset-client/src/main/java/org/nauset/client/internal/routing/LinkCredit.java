@@ -22,6 +22,7 @@ final class LinkCredit {
 
     private long batchMillis;
     private long retryMillis = ClusterTiming.DISTANT_PAST;
+    private long refreshMillis = ClusterTiming.DISTANT_PAST;
     private CreditRequest nextRequest = CreditRequest.getDefaultInstance();
     private boolean isRequestDue;
     private boolean hasOpenRequest;
@@ -130,6 +131,19 @@ final class LinkCredit {
         nextRequest = request;
         requestMillis = nowMillis;
         isRequestDue = true;
+    }
+
+    /**
+     * A validator restores standing credit only in reply to a request, so one that other links have relieved gets an empty request.
+     * That reserves nothing while its shortage lasts.
+     */
+    void refreshCredit(long lastSendMillis, long nowMillis) {
+        if (!hasCredit()
+                && !hasOpenRequest
+                && nowMillis - Math.max(lastSendMillis, refreshMillis) >= FlowParameters.CREDIT_VALIDITY_MILLIS) {
+            isRequestDue = true;
+            refreshMillis = nowMillis;
+        }
     }
 
     /** Returns a grant that no envelope has used, because it keeps other gateways waiting. */

@@ -3,6 +3,7 @@ package org.nauset.consensus.ledger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
 import org.nauset.protocol.block.EntryRun;
@@ -126,6 +127,13 @@ public final class ClientRecord {
         return unreadKeys != null
                 && envelope.isBoundToSession()
                 && unreadKeys.isStale(envelope.getAttributes(payloadIndex).getRequestDigest(), nextPosition);
+    }
+
+    /** See {@link UnreadKeys#createRunFilter}. */
+    IntPredicate createRunFilter(Envelope envelope, long nextPosition) {
+        return unreadKeys != null && envelope.isBoundToSession()
+                ? unreadKeys.createRunFilter(envelope, nextPosition)
+                : _ -> true;
     }
 
     SessionStart createSessionStart(SessionId openedId) {

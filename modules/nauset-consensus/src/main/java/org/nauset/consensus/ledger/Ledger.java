@@ -3,6 +3,7 @@ package org.nauset.consensus.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.port.EnvelopeOutcome;
@@ -230,9 +231,10 @@ public final class Ledger {
     /** Up to maxCount entries from payloadIndex on. One that replaces its instruction is a run by itself. */
     private EntryRun createRun(Envelope envelope, int payloadIndex, int maxCount, ClientRecord gateway) {
         int memberIndex = gateway.getIdentity().memberIndex();
+        IntPredicate sessionFilter = gateway.createRunFilter(envelope, nextPosition);
         int endIndex = payloadIndex;
         while (endIndex < payloadIndex + maxCount
-                && !gateway.isStale(envelope, endIndex, nextPosition)
+                && sessionFilter.test(endIndex)
                 && !envelope.isExpired(endIndex, blockTimestampMillis)
                 && (!envelope.hasRecipients()
                         || inboxes.isDeliverable(envelope.getAttributes(endIndex), memberIndex))) {

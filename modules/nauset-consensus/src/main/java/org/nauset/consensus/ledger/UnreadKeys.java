@@ -3,14 +3,18 @@ package org.nauset.consensus.ledger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.nauset.protocol.block.EntryRun;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.envelope.CheckedSession;
+import org.nauset.protocol.envelope.Envelope;
 
 /**
  * The keys of the newest entries of one {@link CheckedSession}, which a signer may not have read. A copy of the signer's process
@@ -64,6 +68,30 @@ final class UnreadKeys {
         long unreadCount = CheckedSession.countUnreadEntries(requestDigest, nextOrdinal);
         Long ordinal = newestOrdinalsByKey.get(CheckedSession.readKeyPrefix(requestDigest));
         return unreadCount > keys.size() || (ordinal != null && ordinal >= nextOrdinal - unreadCount);
+    }
+
+    /**
+     * Returns a filter for the consecutive payloads of a run that starts at nextPosition. It also rejects a payload that the run's
+     * earlier entries may make stale, so that {@link #isStale} decides it after they have been applied.
+     */
+    IntPredicate createRunFilter(Envelope envelope, long nextPosition) {
+        return new IntPredicate() {
+            private final Set<Long> runKeys = new HashSet<>();
+            private long maxUnreadCount = Long.MAX_VALUE;
+
+            @Override
+            public boolean test(int payloadIndex) {
+                Bytes requestDigest = envelope.getAttributes(payloadIndex).getRequestDigest();
+                long unreadCount = CheckedSession.countUnreadEntries(requestDigest, nextOrdinal);
+                if (isStale(requestDigest, nextPosition)
+                        || unreadCount > maxUnreadCount
+                        || (nextPosition + runKeys.size()) / PERIOD_LENGTH > period) {
+                    return false;
+                }
+                maxUnreadCount = unreadCount;
+                return runKeys.add(CheckedSession.readKeyPrefix(requestDigest));
+            }
+        };
     }
 
     /**

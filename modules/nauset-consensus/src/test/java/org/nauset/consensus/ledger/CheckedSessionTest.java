@@ -46,6 +46,15 @@ class CheckedSessionTest {
     }
 
     @Test
+    void keyThatRepeatsWithinOneEnvelopeBecomesAStaleEntry() {
+        openSession(state.ledger, SESSION);
+
+        assertThat(executeKeys(state.ledger, EntryKind.INSTRUCTION, 0, FIRST_ORDINAL, 10, 11, 10, 12))
+                .extracting(Entry::isStale)
+                .containsExactly(false, false, true, false);
+    }
+
+    @Test
     void keyMayBeReusedAfterItsEntryHasBeenRead() {
         openSession(state.ledger, SESSION);
         executeKeys(state.ledger, EntryKind.INSTRUCTION, 0, FIRST_ORDINAL, 10);

@@ -66,6 +66,9 @@ public final class ClientModel {
     private long nextOrdinal;
     private SessionId sessionId = SessionId.NONE;
     private long usedSession;
+    /** Null unless the current session is checked. */
+    private @Nullable SessionKeyModel sessionKeys;
+
     private boolean isEnrolled;
     private boolean isRevoked;
     private @Nullable Consumer<Receipt> receiptListener;
@@ -94,6 +97,10 @@ public final class ClientModel {
 
     public long getLowestOpenSequence() {
         return lowestOpenSequence;
+    }
+
+    public long getNextOrdinal() {
+        return nextOrdinal;
     }
 
     public SessionId getSessionId() {
@@ -157,6 +164,10 @@ public final class ClientModel {
         isEnrolled |= entry.kind() == EntryKind.ENROLMENT;
         isRevoked = entry.kind() == EntryKind.REVOCATION;
         if (entry.kind().usesGatewaySequence()) {
+            if (sessionKeys != null) {
+                sessionKeys.applyEntry(entry, entry.sequence() == lowestOpenSequence);
+                context.coverage().incrementCount(entry.isStale() ? "entries_stale" : "entries_of_checked_sessions");
+            }
             finalSequences.set(Math.toIntExact(entry.sequence()));
             lowestOpenSequence = finalSequences.nextClearBit(lowestOpenSequence);
             if (!entry.isStale()) {
@@ -201,6 +212,7 @@ public final class ClientModel {
         retainOrigins(
                 entry, origins, "current_format", signed -> signed.header().format() == header.format());
         retainOrigins(entry, origins, "current_session", signed -> hasValidSession(signed.header()));
+        retainOrigins(entry, origins, "true_staleness", signed -> entry.isStale() == isStale(signed, entry));
         retainOrigins(
                 entry,
                 origins,
@@ -230,6 +242,13 @@ public final class ClientModel {
         checkEntry(entry, !origins.isEmpty(), invariant);
     }
 
+    private boolean isStale(SignedEntry signed, Entry entry) {
+        return sessionKeys != null
+                && entry.kind().usesGatewaySequence()
+                && !signed.header().sessionId().isNone()
+                && sessionKeys.isStale(signed.attributes().getRequestDigest(), entry);
+    }
+
     private boolean hasValidSession(EnvelopeHeader header) {
         return header.sessionId().equals(sessionId)
                 || (header.sessionId().isNone() && header.kind() != EntryKind.OPEN_SESSION);
@@ -237,6 +256,9 @@ public final class ClientModel {
 
     private void startSession(Entry entry) {
         sessionId = new SessionId(sessionId.number() + 1, new ByteReader(entry.payload()).readLong());
+        sessionKeys = changes.getCommittee().getRules().hasCheckedSessions() && CheckedSession.isRequestedBy(sessionId)
+                ? new SessionKeyModel(nextOrdinal)
+                : null;
         int firstSequence = finalSequences.length();
         checkEntry(
                 entry,

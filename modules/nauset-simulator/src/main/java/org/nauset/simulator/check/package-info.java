@@ -20,6 +20,7 @@
  *   <li>true_expiry: An instruction with a deadline expires exactly if its block's time is later.
  *   <li>current_format, current_session, session_start: Only envelopes of the epoch's format and the gateway's session
  *       add entries, and a session starts above every final number.
+ *   <li>true_staleness: An entry of a checked session is stale exactly if a reference implementation rejects it.
  *   <li>true_delivery, inbox_root, key_directory: Undeliverable entries and both header digests equal those of a
  *       reference implementation.
  *   <li>complete_inbox, true_inbox_watermark: Each member has a reader, to which any validator may omit, repeat,

@@ -21,8 +21,11 @@ import org.nauset.gateway.internal.port.RequestDigest;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.block.EntryLeaf;
 import org.nauset.protocol.block.Receipt;
+import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.SessionStart;
 import org.nauset.protocol.grpc.ErrorCode;
 import org.nauset.simulator.check.LedgerChecker;
 import org.nauset.simulator.engine.InvariantViolation;
@@ -46,6 +49,9 @@ final class PaymentChecker {
         PRUNING
     }
 
+    /** In a checked session, the read ordinal replaces the rest of a request digest. */
+    private static final int PREFIX_BYTES = 28;
+
     private record KeyEntry(Receipt receipt, Bytes payload) {}
 
     private final SimulationContext context;
@@ -53,12 +59,16 @@ final class PaymentChecker {
     private final Duration keyRetention;
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
     /** By the request digest that an instance has computed for it. */
-    private final Map<RequestDigest, Call> submissions = new HashMap<>();
+    private final Map<Bytes, Call> submissions = new HashMap<>();
+    /** By the bytes of that digest which a checked session keeps. */
+    private final Map<Bytes, Call> submissionsByPrefix = new HashMap<>();
 
     private final Map<String, List<KeyEntry>> entriesByKey = new HashMap<>();
     private final Set<String> cancelledKeys = new HashSet<>();
     private final Set<String> acceptedKeys = new LinkedHashSet<>();
     private @Nullable Receipt revocation;
+    /** The ordinal after the start of the current session if that is checked, or else 0. */
+    private long firstCheckedOrdinal;
 
     /** The entries that an instance has read without a session of its own. */
     private final Set<Long> replayedOrdinals = new HashSet<>();
@@ -79,7 +89,9 @@ final class PaymentChecker {
 
     void recordCall(Call call, RequestDigest requestDigest) {
         if (call.kind() == Request.Kind.SUBMIT) {
-            Call earlier = submissions.putIfAbsent(requestDigest, call);
+            submissions.put(requestDigest.encoded(), call);
+            Call earlier =
+                    submissionsByPrefix.putIfAbsent(requestDigest.encoded().slice(0, PREFIX_BYTES), call);
             check(
                     earlier == null || earlier.equals(call),
                     "durable_true_entry",
@@ -113,9 +125,13 @@ final class PaymentChecker {
         if (leaf.kind() == EntryKind.REVOCATION) {
             revocation = receipt;
         }
-        Call call = leaf.attributes().hasSessionRequestDigest()
-                ? submissions.get(new RequestDigest(leaf.attributes().getRequestDigest()))
-                : null;
+        SessionStart start = leaf.attributes().getSessionStart();
+        if (start != null) {
+            boolean isChecked = ledger.getChanges().getCommittee().getRules().hasCheckedSessions()
+                    && CheckedSession.isRequestedBy(start.sessionId());
+            firstCheckedOrdinal = isChecked ? leaf.ordinal() + 1 : 0;
+        }
+        Call call = findSubmission(leaf);
         context.traceEvent(() -> "durable entry " + leaf + " of " + call);
         if (!leaf.kind().usesGatewaySequence()) {
             return;
@@ -246,6 +262,18 @@ final class PaymentChecker {
                 .map(KeyEntry::receipt)
                 .anyMatch(receipt -> replayedOrdinals.contains(receipt.leaf().ordinal())
                         && getBlockMillis(receipt) + keyRetention.toMillis() < getNewestBlockMillis());
+    }
+
+    /** Every byte of the request digest counts: a read ordinal must be in the entry's session, and at most its ordinal. */
+    private @Nullable Call findSubmission(EntryLeaf leaf) {
+        Bytes digest = leaf.attributes().getRequestDigest();
+        if (firstCheckedOrdinal == 0 || !leaf.attributes().hasSessionRequestDigest()) {
+            return submissions.get(digest);
+        }
+        long readOrdinal = new ByteReader(digest.slice(PREFIX_BYTES, Integer.BYTES)).readInt();
+        return readOrdinal >= firstCheckedOrdinal && readOrdinal <= leaf.ordinal()
+                ? submissionsByPrefix.get(digest.slice(0, PREFIX_BYTES))
+                : null;
     }
 
     private boolean isRequested(Receipt receipt, Call call) {

@@ -1,6 +1,7 @@
 package org.nauset.simulator.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -9,6 +10,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.WireFormat;
 import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.CheckedSession;
 import org.nauset.protocol.envelope.EntryKind;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.envelope.EnvelopeHeader;
@@ -31,6 +33,11 @@ final class SessionTraffic {
     private static final int MAX_OPEN_SEQUENCE_COUNT = 128;
 
     private static final long MAX_DELAY_MICROS = 3 * EventScheduler.MICROS_PER_SECOND;
+
+    private static final int KEY_COUNT = 16;
+    private static final int KEY_START_INDEX = 4;
+    private static final int KEY_END_INDEX = 12;
+    private static final List<Integer> READ_ORDINAL_OFFSETS = List.of(0, 0, 0, 0, 1, 1, -1, -3, 8);
 
     private final SimulationContext context;
     private final SeededRandom random;
@@ -67,7 +74,9 @@ final class SessionTraffic {
             nextSequence = model.getLowestOpenSequence();
         }
         if (rules.hasSessions() && random.drawBoolean(0.15)) {
-            Envelope request = Envelope.createOpenSession(clientId, model.getSessionId(), random.nextLong());
+            long nonce = random.nextLong();
+            Envelope request = Envelope.createOpenSession(
+                    clientId, model.getSessionId(), nonce < 0 ? CheckedSession.createNonce(nonce) : nonce);
             requestedSession = request.decodeOpenedSessionId();
             nextSequence = model.getLowestOpenSequence();
             sender.submitEnvelope(signer.apply(request));
@@ -110,10 +119,7 @@ final class SessionTraffic {
     }
 
     private Attributes drawAttributes(EnvelopeHeader header) {
-        Attributes attributes = Attributes.NONE.withRequestDigest(random.drawBytes(
-                header.sessionId().isNone()
-                        ? random.drawOneOf(0, Attributes.PLAIN_REQUEST_DIGEST_BYTES)
-                        : Attributes.SESSION_REQUEST_DIGEST_BYTES));
+        Attributes attributes = Attributes.NONE.withRequestDigest(drawRequestDigest(header.sessionId()));
         if (header.kind() != EntryKind.INSTRUCTION) {
             return attributes;
         }
@@ -129,6 +135,21 @@ final class SessionTraffic {
                 .withRecipients(recipients)
                 .withDirectoryVersion(
                         recipients.isEmpty() || random.nextBoolean() ? Attributes.NOT_SEALED : directoryVersion);
+    }
+
+    /** A checked session repeats a few keys. Its read ordinals are current, outdated, or ahead of the order. */
+    private Bytes drawRequestDigest(SessionId sessionId) {
+        Bytes digest = random.drawBytes(
+                sessionId.isNone()
+                        ? random.drawOneOf(0, Attributes.PLAIN_REQUEST_DIGEST_BYTES)
+                        : Attributes.SESSION_REQUEST_DIGEST_BYTES);
+        if (!CheckedSession.isRequestedBy(sessionId)) {
+            return digest;
+        }
+        byte[] bytes = digest.toByteArray();
+        Arrays.fill(bytes, KEY_START_INDEX, KEY_END_INDEX, (byte) (1 + Math.floorMod(bytes[0], KEY_COUNT)));
+        int offset = READ_ORDINAL_OFFSETS.get(Math.floorMod(bytes[1], READ_ORDINAL_OFFSETS.size()));
+        return CheckedSession.addReadOrdinal(Bytes.wrap(bytes), model.getNextOrdinal() + offset);
     }
 
     /** Sometimes a member that has been removed, or has yet to be added. */

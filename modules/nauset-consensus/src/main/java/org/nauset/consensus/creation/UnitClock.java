@@ -16,11 +16,12 @@ import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
 import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.consensus.port.Clock;
 import org.nauset.protocol.unit.UnitReference;
 
 /**
  * Keeps block time near the correct clocks. A block's time never decreases, so one timestamp from a clock that has jumped
- * ahead would count for ever. Both rules are local, and neither delays a unit. See journal/block-time.md.
+ * ahead would count for ever. The rules are local, and none delays a unit. See journal/block-time.md.
  */
 public final class UnitClock {
     /** How far a timestamp may lead the majority's clocks. */
@@ -70,6 +71,7 @@ public final class UnitClock {
     /** The latest own timestamp or block time that no clocks have refuted, minus the monotonic time at which it was known. */
     private long reachedOffsetMillis = Long.MIN_VALUE;
 
+    private ClockStepLimiter stepLimiter = new ClockStepLimiter();
     private long previousRound;
 
     public UnitClock(CoreContext context, UnitGraph graph, OrderingHistory history) {
@@ -85,12 +87,15 @@ public final class UnitClock {
     /** Continues the time that this process has reached in an earlier epoch, whose last block is older. */
     public void inheritTime(UnitClock previous) {
         reachedOffsetMillis = Math.max(reachedOffsetMillis, previous.reachedOffsetMillis);
+        stepLimiter = previous.stepLimiter;
     }
 
     /** Call once for each own unit. */
     UnitTime assignTime(long round, List<UnitReference> parents) {
         long nowMillis = context.getNowMillis();
-        long clockMillis = Math.max(0, context.ports().clock().getWallMillis());
+        Clock clock = context.ports().clock();
+        long clockMillis = stepLimiter.limitClock(
+                clock.getUptimeMillis(), Math.max(0, clock.getWallMillis()), history.computeTimestampMillis());
         peerClocks.updateSamples(round, clockMillis);
         long timestampMillis = clampTimestamp(clockMillis);
         addAncestors(parents, timestampMillis);

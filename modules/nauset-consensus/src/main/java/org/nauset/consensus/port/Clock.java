@@ -7,4 +7,9 @@ public interface Clock {
 
     /** Unix time, used only for unit timestamps. */
     long getWallMillis();
+
+    /** Like the monotonic time, but it also advances while the host is suspended. The origin is arbitrary. */
+    default long getUptimeMillis() {
+        return getMonotonicMillis();
+    }
 }

@@ -14,6 +14,11 @@ record SkewedClock(Clock clock, List<Fault> faults, FaultClock faultClock) imple
     }
 
     @Override
+    public long getUptimeMillis() {
+        return clock.getUptimeMillis();
+    }
+
+    @Override
     public long getWallMillis() {
         double faultTimeSeconds = faultClock.getFaultTimeSeconds();
         return clock.getWallMillis()

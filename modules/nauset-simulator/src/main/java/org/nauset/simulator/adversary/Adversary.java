@@ -168,6 +168,12 @@ public final class Adversary {
             }
 
             @Override
+            public long getUptimeMillis() {
+                // A liar's timestamps follow its wall clock without a limit.
+                return getWallMillis();
+            }
+
+            @Override
             public long getWallMillis() {
                 long wallMillis = clock.getWallMillis();
                 for (ByzantineBehavior behavior : listActiveBehaviors()) {

@@ -164,6 +164,11 @@ public final class SimulatedProcess implements NetworkEndpoint, Clock, TaskRunne
     }
 
     @Override
+    public long getUptimeMillis() {
+        return context.getNowMicros() / EventScheduler.MICROS_PER_MILLI;
+    }
+
+    @Override
     public long getWallMillis() {
         return validator.getWallMillis();
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.protocol.block.CertifiedBlock;
@@ -198,9 +197,7 @@ class BlockTimeTest {
                 .matches(Entry::isExpiry);
     }
 
-    /** A known issue: block time stays ahead after the clocks are corrected. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void correctedJumpOfAMajorityExpiresNoFutureDeadline() {
         startCluster(4);
         List.of(0, 1, 2).forEach(index -> cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS));
@@ -214,6 +211,66 @@ class BlockTimeTest {
                 .extracting(Entry::isExpiry)
                 .as("isExpiry")
                 .containsExactly(false);
+    }
+
+    @Test
+    void stepOfAllClocksMovesBlockTimeAheadByAtMostAMinuteAndItsDuration() {
+        startCluster(4);
+        cluster.pauseRounds();
+        cluster.runFor(30_000);
+        setAllWallOffsets(YEAR_MILLIS);
+        cluster.resumeRounds();
+        cluster.runFor(5000);
+        new ScriptedChanges(cluster).changeCommittee(proposal -> proposal);
+        cluster.runFor(5000);
+
+        submitInstruction();
+
+        assertThat(waitForReceiptMillis() - getTrueMillis()).isBetween(60_000L, 80_000L);
+    }
+
+    /** To the validators, this is the correction of clocks that were behind since their start. */
+    @Test
+    void blockTimeReachesALastingStepOfAllClocks() {
+        startCluster(4);
+        setAllWallOffsets(70_000);
+        cluster.runFor(11_000);
+
+        long submittedMillis = submitInstruction();
+
+        assertThat(waitForReceiptMillis() - 70_000).isBetween(submittedMillis - 1000, getTrueMillis());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctionOfClocksThatWereBehindBlockTimeMisdatesNoInstruction(boolean restartsValidators) {
+        startCluster(4);
+        setAllWallOffsets(-YEAR_MILLIS);
+        if (restartsValidators) {
+            restartAfterAnOutage(100_000);
+        } else {
+            cluster.runFor(1000);
+            cluster.pauseRounds();
+            cluster.runFor(100_000);
+            cluster.resumeRounds();
+            cluster.runFor(1000);
+        }
+        setAllWallOffsets(0);
+        cluster.runFor(1000);
+
+        submitToFirstAndLastValidator();
+
+        assertAllReceiptsAreTimely();
+    }
+
+    @Test
+    void longSuspendOfAllHostsMisdatesNoInstruction() {
+        startCluster(4);
+
+        suspendHosts(4, 600_000);
+        submitToFirstAndLastValidator();
+
+        assertAllReceiptsAreTimely();
     }
 
     /** Three of seven clocks are more than f, and no majority. */
@@ -645,6 +702,11 @@ class BlockTimeTest {
     private void startCluster(int validatorCount) {
         cluster = new ScriptedCluster(script -> script.validatorCount = validatorCount);
         cluster.waitForHeight(10);
+    }
+
+    private void setAllWallOffsets(long offsetMillis) {
+        cluster.listRunningIndexes()
+                .forEach(index -> cluster.getValidator(index).setWallOffsetMillis(offsetMillis));
     }
 
     private void submitWithDeadlinesAndWait() {

@@ -247,6 +247,8 @@ class EpochChangeTest {
         startCluster(_ -> {});
         long dayMillis = 86_400_000;
         cluster.simulation.getValidators().forEach(validator -> validator.setWallOffsetMillis(dayMillis));
+        // Only a start follows such a step at once.
+        cluster.restartAllValidators();
         cluster.waitForIdenticalBlocks(20);
         cluster.simulation.getValidators().forEach(validator -> validator.setWallOffsetMillis(0));
 

@@ -1,0 +1,33 @@
+# K60: a short step of a majority's clocks moved block time ahead for good
+
+**Found by** a developer (a model), as the cost of [an earlier fix](outage-block-time.md).
+
+**How it showed.** Three of four clocks were a year ahead for 2 s. Every later deadline expired at once, and nothing could lower block time.
+
+**Cause.** A step that a majority confirmed was followed at once, whatever its size.
+
+**Fix.** `ClockStepLimiter` filters the clock that a validator puts into its units. Within one process it gains on `CLOCK_BOOTTIME` by at most 60 s at once, and then by one second per second. So a wrong step
+gains a minute plus its own duration, and the true time catches up that long after the correction. The rule is local, and changes no format.
+
+| Design point | Reason |
+|---|---|
+| `CLOCK_BOOTTIME`, not the monotonic clock | A [suspend](suspended-host-block-time.md) of any length is still followed at once. Other systems than Linux have no limit |
+| The limit never falls | A clock that steps back and is corrected needs no new allowance |
+| The limit is at least block time | One validator whose clock is corrected follows the others at once |
+| A clock that starts over 60 s below block time sets no limit | It is provably wrong, so its correction is expected |
+
+| Option | Result |
+|---|---|
+| Limit only the timestamp, and report the true clock | Built first. Envelopes then waited for ancestors that looked a year old: the new test's instruction was in none of the next 12 blocks |
+| Follow no large step until a restart, like ntpd's panic threshold | Not built. A correct step would then need an operator at f + 1 members |
+| Hold envelopes while a step is unconfirmed | Not built. A clock could stop ordering |
+| Lower block time afterwards | [Removed earlier](reset-block-time-order.md): it contradicts watermarks that readers have acted on |
+
+**What no rule can fix.** A start has no elapsed time to compare with. In run A all validators restart after 1 s with clocks a year ahead, and in run B after an outage of a year with correct clocks. Their inputs are equal, and run B
+must date its receipts correctly. So block time still follows a wrong majority if f + 1 validators start while it lasts. A step in a running process is ambiguous in the same way, so the rule must err in one of two runs. It now errs in the one that heals.
+
+**Cost.** If the clocks of all but f validators were behind by X > 60 s since their start, or their virtual machines were paused that long without the guests counting it, receipts are dated early for X - 60 s after the correction.
+Restarting a majority of the validators ends that at once. A validator logs a warning while its limit applies.
+
+**Tests.** `BlockTimeTest.correctedJumpOfAMajorityExpiresNoFutureDeadline`, which was an expected failure, and `stepOfAllClocksMovesBlockTimeAheadByAtMostAMinuteAndItsDuration` failed without the fix. Three more guard the design points.
+`EpochChangeTest.changeKeepsABlockTimeThatWrongClocksHaveAdvanced` now restarts its validators to advance block time by a day; its assertions are unchanged.

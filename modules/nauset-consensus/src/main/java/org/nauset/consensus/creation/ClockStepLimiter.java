@@ -1,0 +1,49 @@
+package org.nauset.consensus.creation;
+
+import com.google.common.math.LongMath;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits how fast the own units follow a forward step of the wall clock. A wrong step of a majority looks like a correction, and
+ * block time never decreases. So units follow MAX_STEP_MILLIS at once, and the rest at one second per second: a wrong step gains
+ * no more than its duration. See journal/bugs/k60-majority-clock-step.md.
+ */
+final class ClockStepLimiter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClockStepLimiter.class);
+    private static final long MAX_STEP_MILLIS = 60_000;
+
+    private boolean hasSample;
+    private long previousUptimeMillis;
+    private long previousClockMillis;
+    /** It never falls behind the uptime, so a backward step may be undone at once. */
+    private long limitMillis;
+
+    private boolean isLimiting;
+
+    /** Returns the clock of a unit that is created at uptimeMillis, when the wall clock shows clockMillis. */
+    long limitClock(long uptimeMillis, long clockMillis, long blockMillis) {
+        if (!hasSample) {
+            limitMillis = clockMillis + MAX_STEP_MILLIS;
+            // A clock that starts far below block time tells nothing about the duration of the outage.
+            hasSample = limitMillis >= blockMillis;
+        } else {
+            long elapsedMillis = Math.max(0, uptimeMillis - previousUptimeMillis);
+            long targetMillis = Math.min(clockMillis, previousClockMillis + elapsedMillis) + MAX_STEP_MILLIS;
+            long continuedMillis = LongMath.saturatedAdd(limitMillis, elapsedMillis);
+            limitMillis =
+                    Math.clamp(targetMillis, continuedMillis, LongMath.saturatedAdd(continuedMillis, elapsedMillis));
+        }
+        limitMillis = Math.max(limitMillis, blockMillis);
+        previousUptimeMillis = uptimeMillis;
+        previousClockMillis = clockMillis;
+        boolean wasLimiting = isLimiting;
+        isLimiting = clockMillis > limitMillis + UnitClock.MAX_LEAD_MILLIS;
+        if (isLimiting && !wasLimiting) {
+            LOGGER.warn(
+                    "the wall clock has stepped forward by stepMillis={}, which unit timestamps follow only gradually; correct the clock, or restart this validator if the clock is correct",
+                    clockMillis - limitMillis + MAX_STEP_MILLIS);
+        }
+        return Math.min(clockMillis, limitMillis);
+    }
+}

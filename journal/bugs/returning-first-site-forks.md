@@ -38,3 +38,19 @@ claimant set its fence. A process that sees another's final claim at or above it
 
 **Tests.** `returningFirstSiteDoesNotRepeatTheUnitOfItsStandby` runs a real standby, also with a power loss of all peers, and forked without the fix. `abortedPromotionAndALostDiskDoNotStopTheCluster` has the
 case that undid the first attempt. The expected failure passes, now that its claimant sends the final claim too.
+
+## Later: a final claim in every epoch
+
+**Fix of that limit.** Every validator leaves a final claim at the epoch's start round before its first unit there. It does not wait, because it has an intact record. Unless it has inherited its permission, it first runs
+an ordinary pass, so that it cannot displace the claim of a process that may have signed.
+
+| Option | Result |
+|---|---|
+| Only directories that have ever recovered claim | Not built. It needs a record that outlasts epochs, and misses promotions under release 0.4.0 |
+| Peers carry final claims into the next epoch | Not built. A new or wiped peer has none, and the signature is bound to its epoch |
+| Compare the own record with the ordered units | Not built. It misses a standby whose units were never ordered |
+| Report `STARTING` during the claim | Built first. `EpochChangeTest` then lost 16 of 790 submissions at the boundary, so the phase stays `ACTIVE` |
+
+**Cost.** Each boundary takes one more round trip and two more syncs. Like a lease, the claim has q - 1 holders, so f liars can hide it.
+
+**Test.** `returningFirstSiteDoesNotRepeatTheFirstUnitOfAnEpoch` violated `no_equivocation` without the fix, also with a power loss of all peers.

@@ -40,7 +40,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After its wait, a claimant leaves a final claim with the same peers, and only then signs. A final claim therefore stands for a
  * unit, and any other process that could sign the same round recovers (journal/bugs/returning-first-site-forks.md). Copies of one
- * intact record make no claim; {@link SigningLeases} admits one of them.
+ * intact record make no claim; {@link SigningLeases} admits one of them. Claims end with their epoch, so every validator leaves a
+ * final claim, without a wait, before its first unit of a later one.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -64,7 +65,7 @@ public final class RecoveryProtocol {
         COLLECTING,
         /** A recovering validator's claim is being synced, or a pass delivers it. */
         CLAIMING,
-        /** The wait has ended. The final claim is being synced, or a pass delivers it. */
+        /** The wait has ended, or an epoch has begun. The final claim is being synced, or a pass delivers it. */
         FINALIZING,
         /** A pass renews the permission. The previous one stays valid meanwhile, until it expires. */
         CONFIRMING,
@@ -103,6 +104,8 @@ public final class RecoveryProtocol {
     private long previousFence = -1;
     /** The round of this recovery's final claim. */
     private long finalFence;
+    /** The peers may hold no final claim of this process, whose next unit is its first of the epoch. */
+    private boolean needsEpochClaim;
 
     public RecoveryProtocol(CoreContext context, SigningState signing, UnitGraph graph) {
         this.context = context;
@@ -119,12 +122,16 @@ public final class RecoveryProtocol {
                 && signing.hasNotSignedSinceRecovery();
         startPass(State.COLLECTING, 0);
         SignedHeader lastHeader = signing.getLastHeader();
+        needsEpochClaim = context.isVoting()
+                && signing.getEpoch() > 0
+                && signing.getMode() == SigningState.Mode.SIGNING
+                && lastHeader == null;
         if (lastHeader != null) {
             newestHeaders.put(context.getOwnIndex(), lastHeader);
         }
     }
 
-    /** Skips the first pass if the previous epoch had finished one, which keeps a round trip out of the boundary. */
+    /** Skips the first pass if the previous epoch had finished one, so that the epoch's claim leaves at once. */
     public void inheritPermission(RecoveryProtocol previous) {
         leases.inheritLeases(previous.leases);
         // Peers forget an extension with its epoch.
@@ -133,10 +140,7 @@ public final class RecoveryProtocol {
                 && !previous.passLifetime.wasLastPassSlow()
                 && signing.getMode() == SigningState.Mode.SIGNING
                 && !isContested) {
-            state = State.PERMITTED;
-            passStartMillis = previous.permittedUntilMillis - PassLifetime.BASE_MILLIS;
-            permittedUntilMillis = previous.permittedUntilMillis;
-            activeMillis = previous.activeMillis;
+            startClaimPass(State.FINALIZING, finalClaims, graph.getStartRound());
         }
     }
 
@@ -271,7 +275,8 @@ public final class RecoveryProtocol {
         if (signing.getMode() != SigningState.Mode.SIGNING) {
             return CoreStatus.Phase.RECOVERING;
         }
-        return state == State.PERMITTED || state == State.CONFIRMING
+        // An epoch's claim takes one round trip, for which no submission is refused.
+        return state == State.PERMITTED || state == State.CONFIRMING || (state == State.FINALIZING && !isContested)
                 ? CoreStatus.Phase.ACTIVE
                 : CoreStatus.Phase.STARTING;
     }
@@ -321,6 +326,10 @@ public final class RecoveryProtocol {
                     ? finalFence - 1
                     : counted.stream().mapToLong(UnitReference::round).max().orElseThrow();
             finishRecoveryPass(highestRound, isFinalPass);
+        } else if (needsEpochClaim && !isFinalPass) {
+            startClaimPass(State.FINALIZING, finalClaims, graph.getStartRound());
+        } else {
+            needsEpochClaim = false;
         }
     }
 
@@ -352,6 +361,7 @@ public final class RecoveryProtocol {
             }
             previousFence = -1;
             isContested = false;
+            needsEpochClaim = false;
             return;
         }
         if (previousFence >= 0) {

@@ -189,6 +189,47 @@ class SigningPermissionTest {
         cluster.waitForIdenticalBlocks(10);
     }
 
+    /** The standby's only unit of the new epoch reaches nobody, and its claims were of the previous epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningFirstSiteDoesNotRepeatTheFirstUnitOfAnEpoch(boolean peersLosePower) {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        cluster.waitForHeight(10);
+        cluster.stopValidator(0);
+        Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();
+        cluster.wipeDisk(0);
+        cluster.startValidator(0);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        changes.waitForVoters(0);
+        // Every round now needs validator 0.
+        cluster.limitRounds(INDEX, 0);
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof UnitMessage
+                && delivery.sender() == 0
+                && cluster.getProcess(0).getEpochStatus().epoch().getNumber() == 1);
+        long startHeight = changes.activateNewestVersion().startHeight();
+        cluster.waitUntil(
+                "the standby's unit",
+                () -> changes.getEpoch(0) == 1 && cluster.getStatus(0).lastSignedRound() > startHeight);
+        cluster.runFor(200);
+        cluster.stopValidator(0);
+        cluster.runFor(100);
+        cluster.dropDeliveries(_ -> false);
+        if (peersLosePower) {
+            changes.cutPowerOfAll();
+        }
+
+        cluster.wipeDisk(0);
+        restoreFirstDisk.run();
+        cluster.getValidator(0).getWitness().eraseRound();
+        cluster.startValidator(0);
+        cluster.runFor(20_000);
+
+        assertThat(changes.getEpoch(0)).isOne();
+        assertThat(cluster.getStatus(1).newestRounds().getFirst()).isLessThanOrEqualTo(startHeight);
+        cluster.resumeRounds();
+        changes.waitForVoters(0);
+    }
+
     @Test
     void abortedPromotionAndALostDiskDoNotStopTheCluster() {
         cluster = new ScriptedCluster(_ -> {});

@@ -348,6 +348,7 @@ public final class ConfirmedParents implements ParentPolicy {
 
     private void releaseUnit(UnitVote vote) {
         if (deferredUnits.remove(vote)) {
+            vote.state.isExpired = vote.getReference().round() < graph.getFloor();
             vote.confirmOnQuery();
             linkableUnits.releaseUnit(vote.state);
             callbacks.handleReleasedUnit(vote.state.unit, vote.isChecked());

@@ -91,10 +91,11 @@ public final class SenderWindows {
     private boolean isFull(Window window, int windowSize) {
         double usedSize = 0;
         for (Charge charge : window.charges) {
-            if (charge.state().isDeferred
-                    || charge.state().awaitsQuorum()
+            if (charge.state().isDeferred || charge.state().isExpired) {
+                usedSize += charge.size();
+            } else if (charge.state().awaitsQuorum()
                     || history.getHeight() > charge.admittedHeight() + MAX_ORDERING_HEIGHTS) {
-                usedSize += charge.state().isDeferred ? charge.size() : charge.releasedSize();
+                usedSize += charge.releasedSize();
             }
         }
         if (usedSize < windowSize) {

@@ -27,6 +27,8 @@ final class UnitState {
     boolean isConfirmed;
     /** The unit is heavy, and neither a quorum of acknowledgements nor {@link NeededUnits} has released it. */
     boolean isDeferred;
+    /** The unit was still deferred when the floor passed it. */
+    boolean isExpired;
     /** The unit waits in the {@link HeavyUnitPacer}. */
     boolean isPaced;
     /** At its admission, the unit had too many envelopes to be acknowledged without an own check. */

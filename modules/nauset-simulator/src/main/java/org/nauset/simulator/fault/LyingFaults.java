@@ -42,6 +42,9 @@ final class LyingFaults {
             FaultAction.FALSE_REPORTS,
             FaultAction.SHORT_DEMANDS);
 
+    /** Below it, a core links every admitted unit. */
+    private static final int MIN_WINDOW_GC_DEPTH = 16;
+
     private static final long MAX_EXTRA_DELAY_MICROS = 200_000;
 
     private LyingFaults() {}
@@ -96,6 +99,12 @@ final class LyingFaults {
                 random.drawOneOf(faultBound, faultBound, random.nextInt(faultBound) + 1));
         double periodSeconds = (double) periodMicros / EventScheduler.MICROS_PER_SECOND;
         List<Fault> faults = new ArrayList<>();
+        if (cluster.getGenesis().parameters().gcDepth() >= MIN_WINDOW_GC_DEPTH && random.drawBoolean(0.2)) {
+            // The invariants bounded_log and confirmed_parents apply only to a liar that has no confirmed payload.
+            for (FaultAction action : List.of(FaultAction.SKIP_STAGING, FaultAction.FLOOD_FULL_UNITS)) {
+                faults.add(Fault.createLie(0, periodSeconds, action, liars, 2));
+            }
+        }
         for (FaultAction action : drawActions(random)) {
             double atSeconds = random.drawBoolean(0.3) ? 0 : random.nextDouble(periodSeconds);
             faults.add(Fault.createLie(

@@ -197,6 +197,24 @@ class StagedPayloadsTest {
         cluster.waitUntil("the end of the pause", () -> deliveredCount[0] == 16);
     }
 
+    /** Three units fill the window, which then admits one in 2 s. The 30 heights take less than that. */
+    @Test
+    void unitsJustAboveTheFloorFillTheirSendersWindow() {
+        startWithLiar();
+        cluster.waitForHeight(120);
+
+        int admittedCount = 0;
+        for (int index = 0; index < 30; index++) {
+            long height = cluster.getStatus(0).certifiedHeight();
+            long round = height - cluster.keys.getGenesis().parameters().gcDepth() + 2;
+            liar.network.send(0, liar.signUnit(round, createFullPayload()));
+            cluster.waitForHeight(height + 1);
+            admittedCount += cluster.getStatus(0).newestRounds().get(3) == round ? 1 : 0;
+        }
+
+        assertThat(admittedCount).isBetween(1, 3);
+    }
+
     /** The payload exceeds the creator's window for signatures, so each holder checks it first. */
     @Test
     void payloadWithAForgedSignatureGetsNoVote() {

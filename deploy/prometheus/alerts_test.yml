@@ -356,6 +356,9 @@ tests:
     input_series:
       - {series: 'nauset_block_time_lag_seconds{job="nauset", instance="faulty"}', values: '5x10'}
       - {series: 'nauset_block_time_lag_seconds{job="nauset", instance="healthy"}', values: '5 2x9'}
+      - {series: 'nauset_certified_height{job="nauset", instance="faulty"}', values: '0+120x10'}
+      - {series: 'nauset_block_time_lag_seconds{job="nauset", instance="long-idle-rounds"}', values: '7.5x10'}
+      - {series: 'nauset_certified_height{job="nauset", instance="long-idle-rounds"}', values: '0+24x10'}
     alert_rule_test:
       - alertname: NausetBlockTimeDiffers
         eval_time: 6m

@@ -24,12 +24,14 @@ import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.CoreStatus;
 import org.nauset.consensus.port.EnvelopeOutcome;
 import org.nauset.consensus.port.ForwardingStatus;
+import org.nauset.consensus.port.RoundWait;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.RecoveryProtocol;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.sync.HistoryReports;
 import org.nauset.consensus.sync.PeerHeights;
 import org.nauset.consensus.sync.Synchronizer;
+import org.nauset.protocol.block.BlockAgeLimit;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.unit.ForkProof;
@@ -62,6 +64,9 @@ public final class FollowerCore implements EpochCore {
     private final @Nullable RecoveryProtocol recovery;
     private final Kind kind;
     private final boolean hasEarlierChain;
+    private final BlockAgeLimit blockAgeLimit = new BlockAgeLimit();
+    private long blockHeight;
+    private long blockTimeMillis;
 
     /**
      * @param earlierChain the chain of an earlier epoch, if a retired validator has not obtained that epoch's last block
@@ -90,7 +95,7 @@ public final class FollowerCore implements EpochCore {
                 : null;
         peerHeights = new PeerHeights(context);
         historyReports = new HistoryReports(context);
-        maintenance = new MaintenanceCheck(context, graph, peerHeights, historyReports, _ -> false);
+        maintenance = new MaintenanceCheck(context, graph, state.getHistory(), peerHeights, historyReports, _ -> false);
         if (kind == Kind.RETIRED) {
             maintenance.markRetired();
         }
@@ -133,7 +138,7 @@ public final class FollowerCore implements EpochCore {
             store.setFloor(graph.getFloor(), peerHeights.getReplicatedHeight());
         }
         store.runMaintenance(context.getNowMillis());
-        maintenance.refreshStatusIfDue(/* isMuted= */ false);
+        maintenance.refreshStatusIfDue(/* isMuted= */ false, RoundWait.PAUSE);
         if (kind == Kind.RETIRED) {
             return context.getNowMillis() + MAINTENANCE_INTERVAL_MILLIS;
         }
@@ -195,9 +200,15 @@ public final class FollowerCore implements EpochCore {
                 /* isOwnUnitPending= */ false);
     }
 
-    /** An observer knows that it keeps up only while f + 1 validators report their heights. */
+    /**
+     * An observer knows that it keeps up only while f + 1 validators report their heights. A report may have waited on a slow link,
+     * so the newest block must be recent too, by the limit that the observer's readers apply.
+     */
     private CoreStatus.Phase getPhase() {
-        return kind == Kind.OBSERVER && peerHeights.getClusterHeight() > 0 && !synchronizer.isFarBehind()
+        return kind == Kind.OBSERVER
+                        && peerHeights.getClusterHeight() > 0
+                        && !synchronizer.isFarBehind()
+                        && context.ports().clock().getWallMillis() - blockTimeMillis < blockAgeLimit.getMaxAgeMillis()
                 ? CoreStatus.Phase.ACTIVE
                 : CoreStatus.Phase.CATCHING_UP;
     }
@@ -210,6 +221,12 @@ public final class FollowerCore implements EpochCore {
 
         @Override
         public void handleCertifiedHeight(long height) {
+            long timeMillis = state.getHistory().computeTimestampMillis();
+            if (blockHeight > 0) {
+                blockAgeLimit.recordAdvance(height - blockHeight, timeMillis - blockTimeMillis);
+            }
+            blockHeight = height;
+            blockTimeMillis = timeMillis;
             graph.advanceFloor(height);
             state.getHistory().pruneBelow(graph.getFloor());
         }

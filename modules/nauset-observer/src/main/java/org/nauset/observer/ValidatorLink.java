@@ -42,7 +42,7 @@ final class ValidatorLink implements SyncStream.Listener {
     /** After each status, so that a flood of them costs little. */
     private static final long STATUS_PAUSE_MILLIS = 2;
 
-    /** Four idle rounds. */
+    /** Four status intervals. */
     private static final long ADVANCE_TIMEOUT_MILLIS = 2000;
 
     /** Above a status and a report of stored heights. */
@@ -68,7 +68,7 @@ final class ValidatorLink implements SyncStream.Listener {
     private int openRequestCount;
     private boolean hasWaitingInput;
     private long retryDelayMillis = MIN_RETRY_MILLIS;
-    private long claimedHeight = Long.MAX_VALUE;
+    private long claimedHeight;
     private long nextWarningMillis = Long.MIN_VALUE;
 
     /** When the silent stream times out, or the next one opens. */
@@ -88,7 +88,19 @@ final class ValidatorLink implements SyncStream.Listener {
     }
 
     boolean isAdvancing() {
-        return isConnected && getNowMillis() < advancingUntilMillis;
+        return isConnected ? getNowMillis() < advancingUntilMillis : lastError == null;
+    }
+
+    /** Returns 0 without a connection. */
+    long getClaimedHeight() {
+        return isConnected ? claimedHeight : 0;
+    }
+
+    /** A validator that no honest one has overtaken is not stalled, although its height stays during a pause or an idle round. */
+    void recordClusterHeight(long clusterHeight) {
+        if (isConnected && claimedHeight >= clusterHeight) {
+            advancingUntilMillis = getNowMillis() + ADVANCE_TIMEOUT_MILLIS;
+        }
     }
 
     long getReceivedBytes() {

@@ -200,6 +200,13 @@ final class ValidatorLinks implements ObserverTransport {
             links.computeIfAbsent(member.memberIndex(), _ -> new ValidatorLink(member, ports))
                     .runStep(member);
         }
+        long clusterHeight = links.values().stream()
+                .map(ValidatorLink::getClaimedHeight)
+                .sorted(Comparator.reverseOrder())
+                .skip(committee.getFaultBound())
+                .findFirst()
+                .orElse(0L);
+        links.values().forEach(link -> link.recordClusterHeight(clusterHeight));
     }
 
     /** The core repeats its request until the context has the proof. */

@@ -25,6 +25,10 @@ final class RoundWaits {
         reason = newReason;
     }
 
+    RoundWait getReason() {
+        return reason;
+    }
+
     Map<RoundWait, Long> copyTotalMillis() {
         return new EnumMap<>(totalMillis);
     }

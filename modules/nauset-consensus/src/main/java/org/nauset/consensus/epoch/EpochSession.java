@@ -207,9 +207,7 @@ final class EpochSession implements TaskRunner {
                     + next.getQuorumSize() + " other validators of its committee are connected";
         }
         // A ready signature stays valid after its signer has lost its signing record.
-        return status.withMaintenance(new MaintenanceStatus(
-                current.isMuted(),
-                current.hasStoppedSigning(),
+        return status.withMaintenance(current.withObstacles(
                 restartObstacle,
                 Objects.requireNonNullElse(
                         restartObstacle,

@@ -13,8 +13,10 @@ import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.SignerQuery;
 import org.nauset.consensus.message.SignerReport;
+import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.consensus.port.RoundWait;
 import org.nauset.consensus.sync.HistoryReports;
 import org.nauset.consensus.sync.PeerHeights;
 
@@ -30,6 +32,8 @@ public final class MaintenanceCheck {
 
     private final CoreContext context;
     private final UnitGraph graph;
+    private final OrderingHistory history;
+    private final UnorderedUnits unorderedUnits = new UnorderedUnits(SIGNING_TIMEOUT_MILLIS);
     private final PeerHeights peerHeights;
     private final HistoryReports reports;
     private final SignerReports signers;
@@ -54,11 +58,13 @@ public final class MaintenanceCheck {
     public MaintenanceCheck(
             CoreContext context,
             UnitGraph graph,
+            OrderingHistory history,
             PeerHeights peerHeights,
             HistoryReports reports,
             IntPredicate isFaulty) {
         this.context = context;
         this.graph = graph;
+        this.history = history;
         this.peerHeights = peerHeights;
         this.reports = reports;
         signers = new SignerReports(context);
@@ -80,7 +86,8 @@ public final class MaintenanceCheck {
     }
 
     /** Call when this process has sent a new unit. */
-    public void handleOwnUnit() {
+    public void handleOwnUnit(long round) {
+        unorderedUnits.recordUnit(round, context.getNowMillis());
         signers.handleOwnUnit();
     }
 
@@ -95,14 +102,15 @@ public final class MaintenanceCheck {
     /** No refresh follows, and the next epoch's core may be a long time away. */
     public void handleStop() {
         String obstacle = "this validator is between two epochs";
-        status = new MaintenanceStatus(status.isMuted(), status.hasStoppedSigning(), obstacle, obstacle);
+        status = status.withObstacles(obstacle, obstacle);
     }
 
     public MaintenanceStatus getStatus() {
         return status;
     }
 
-    public void refreshStatusIfDue(boolean isMuted) {
+    /** @param waitReason what the next own unit waits for */
+    public void refreshStatusIfDue(boolean isMuted, RoundWait waitReason) {
         long nowMillis = context.getNowMillis();
         long clusterRound = Math.max(graph.getQuorumRound(), peerHeights.getClusterHeight());
         int ownIndex = context.getOwnIndex();
@@ -115,10 +123,15 @@ public final class MaintenanceCheck {
         // A process that was frozen has had no chance to sign.
         boolean wasFrozen = nowMillis >= nextRefreshMillis + SIGNING_TIMEOUT_MILLIS / 2 && !status.hasStoppedSigning();
         nextRefreshMillis = nowMillis + REFRESH_INTERVAL_MILLIS;
+        // A validator that waits for a quorum has not stopped. One that waits for its key or its disk has, also in a
+        // pause.
+        boolean isAwaitingPeers = context.isVoting()
+                && graph.getNewestRound(ownIndex) >= clusterRound
+                && waitReason != RoundWait.SIGNATURE
+                && waitReason != RoundWait.SYNC;
         for (int index = 0; index < newestRounds.length; index++) {
             long round = graph.getNewestRound(index);
-            // A validator that waits for a quorum has not stopped.
-            if (round > newestRounds[index] || (index == ownIndex && (round >= clusterRound || wasFrozen))) {
+            if (round > newestRounds[index] || (index == ownIndex && (isAwaitingPeers || wasFrozen))) {
                 signingUntilMillis[index] = nowMillis + SIGNING_TIMEOUT_MILLIS;
             }
             newestRounds[index] = round;
@@ -139,6 +152,9 @@ public final class MaintenanceCheck {
         status = new MaintenanceStatus(
                 isMuted,
                 !context.isVoting() || nowMillis >= signingUntilMillis[ownIndex],
+                context.isVoting()
+                        && unorderedUnits.hasLateUnit(
+                                history.getNewestRound(ownIndex), graph.getCertifiedHeight(), nowMillis),
                 restartObstacle,
                 restartObstacle != null ? restartObstacle : findHistoryObstacle());
     }

@@ -5,19 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Preconditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.monitoring.ConsensusMetrics;
 
-/** The metrics and the readiness of connected validators whose units reach no quorum. See docs/known-issues.md. */
+/** The metrics and the readiness of connected validators whose units reach no quorum. */
 class HealthReportTest {
     private static final int GC_DEPTH = 20;
 
     private final ScriptedCluster cluster = new ScriptedCluster(script -> script.gcDepth = GC_DEPTH);
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void quorumMarginIsNegativeWhileTwoOfFourDisksHang() {
         blockTwoDisks();
 
@@ -25,7 +23,6 @@ class HealthReportTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void validatorWithAHungDiskHasStoppedSigningWhileOrderingPauses() {
         blockTwoDisks();
 
@@ -34,7 +31,6 @@ class HealthReportTest {
 
     /** The output of validator 0 queues for a tenth of the elapsed time. Its input is not delayed. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void validatorBehindACongestedUplinkIsNotReady() {
         cluster.waitForHeight(10);
         for (int seconds = 1; seconds <= 30; seconds++) {
@@ -51,6 +47,16 @@ class HealthReportTest {
                         .isNotNull();
             }
         }
+    }
+
+    @Test
+    void readinessErrorOfAPauseNamesTheCause() {
+        blockTwoDisks();
+
+        assertThat(createServiceStatus(0).findReadinessError()).asString().contains("from members=[2, 3]");
+        assertThat(createServiceStatus(3).findReadinessError()).asString().contains("has stopped signing");
+        assertThat(readGauge(0, "nauset_signing_stopped")).isZero();
+        assertThat(readGauge(0, "nauset_quorum_margin")).isEqualTo(-1);
     }
 
     /** No fsync of validators 2 and 3 completes, so ordering pauses. */

@@ -53,13 +53,13 @@ class MaintenanceTest {
     void validatorWithAHungDiskIsNoSignerToItselfOrItsPeers() {
         ScriptedCluster cluster = new ScriptedCluster(_ -> {});
         cluster.runFor(5000);
-        assertThat(getMaintenance(cluster, 1)).isEqualTo(new MaintenanceStatus(false, false, null, null));
+        assertThat(getMaintenance(cluster, 1)).isEqualTo(new MaintenanceStatus(false, false, false, null, null));
 
         cluster.getValidator(0).getDisk().getData().setExtraDelayMicros(1_000_000_000);
         cluster.runFor(6000);
 
         assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.ACTIVE);
-        assertThat(getMaintenance(cluster, 0)).isEqualTo(new MaintenanceStatus(false, true, null, null));
+        assertThat(getMaintenance(cluster, 0)).isEqualTo(new MaintenanceStatus(false, true, false, null, null));
         assertThat(getMaintenance(cluster, 1).restartObstacle()).contains("signingPeerCount=2", "Peers [0]");
     }
 

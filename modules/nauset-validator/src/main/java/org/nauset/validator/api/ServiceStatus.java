@@ -3,6 +3,7 @@ package org.nauset.validator.api;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.message.StoredHeights;
 import org.nauset.consensus.port.CoreStatus;
@@ -114,11 +115,27 @@ public record ServiceStatus(
                     core.phase() == CoreStatus.Phase.STARTING ? STARTING_RETRY_DELAY_MILLIS : RETRY_DELAY_MILLIS);
         }
         if (core.millisSinceCheckpoint() > checkpointTimeoutMillis) {
-            return createUnavailableError(
-                    "millisSinceCheckpoint=" + core.millisSinceCheckpoint() + "; expected at most "
-                            + checkpointTimeoutMillis + ", so this validator may be cut off from a quorum");
+            return createUnavailableError("millisSinceCheckpoint=" + core.millisSinceCheckpoint()
+                    + "; expected at most " + checkpointTimeoutMillis
+                    + ", so this validator may be cut off from a quorum" + describeMissingUnits());
         }
         return null;
+    }
+
+    private String describeMissingUnits() {
+        List<Integer> members = listMembersWithoutNextUnit();
+        return members.isEmpty() || epoch.role() != EpochStatus.Role.VOTING
+                ? ""
+                : "; it has no unit above quorumRound=" + core.quorumRound() + " from members=" + members;
+    }
+
+    /** During a pause, these are the members for which ordering waits. Returns member indexes. */
+    public List<Integer> listMembersWithoutNextUnit() {
+        return IntStream.range(
+                        0, Math.min(core.newestRounds().size(), getCommittee().getValidatorCount()))
+                .filter(index -> core.newestRounds().get(index) <= core.quorumRound())
+                .mapToObj(index -> getCommittee().members().get(index).memberIndex())
+                .toList();
     }
 
     /**
@@ -144,6 +161,12 @@ public record ServiceStatus(
             return findStalenessError();
         }
         ApiError error = findServiceError(CHECKPOINT_TIMEOUT_MILLIS);
+        // Submissions are not refused for this, because proxies may still order them.
+        if (error == null && core.maintenance().hasLateUnits()) {
+            return createUnavailableError(
+                    "the blocks up to certifiedHeight=" + core.certifiedHeight()
+                            + " lack this validator's units of several seconds; its uplink may be congested, or its fsync slow");
+        }
         return error == null && epoch.isUnconfirmed() && epoch.change().start() != null
                 ? createUnavailableError("certifiedHeight=" + core.certifiedHeight()
                         + " has not reached the fence of this validator's recovery")
@@ -167,13 +190,12 @@ public record ServiceStatus(
         if (isDiskNearlyFull) {
             return createUnavailableError("the disk is nearly full: freeDiskBytes=" + freeDiskBytes);
         }
-        ApiError stalenessError = findStalenessError(checkpointTimeoutMillis);
-        return stalenessError == null && core.maintenance().hasStoppedSigning()
+        return core.phase() == CoreStatus.Phase.ACTIVE && core.maintenance().hasStoppedSigning()
                 ? createUnavailableError(
                         "this validator has stopped signing at lastSignedRound="
                                 + core.lastSignedRound() + ", quorumRound=" + core.quorumRound()
                                 + "; its peer connections may be slow or unstable, its HSM may be unavailable, or its disk may not complete an fsync")
-                : stalenessError;
+                : findStalenessError(checkpointTimeoutMillis);
     }
 
     private ApiError createFullDiskError() {
@@ -219,7 +241,7 @@ public record ServiceStatus(
                                 .toList())
                 .setMissingBlockCount(core.backfill().missingHeights().countValues())
                 .setUnobtainableBlockCount(core.backfill().unobtainableHeights().countValues())
-                .setHasStoppedSigning(core.maintenance().hasStoppedSigning())
+                .setHasStoppedSigning(!core.maintenance().isContributing())
                 .setIsSafeToRestart(core.maintenance().restartObstacle() == null)
                 .setIsSafeToWipe(core.maintenance().wipeObstacle() == null)
                 .setMaintenanceObstacle(

@@ -1,5 +1,6 @@
 package org.nauset.validator.monitoring;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
@@ -32,7 +33,7 @@ public final class ConsensusMetrics {
         metrics.addGauge(
                 "quorum_margin",
                 "How many more validators can fail before ordering pauses; negative while it is paused.",
-                () -> computeQuorumMargin(status.get(), index -> index == ownIndex || isConnected.test(index)));
+                () -> computeQuorumMargin(status.get(), ownIndex, isConnected));
         metrics.addGauge(
                 "muted",
                 "1 if this validator's keys have forked, so that its peers ignore it.",
@@ -119,8 +120,8 @@ public final class ConsensusMetrics {
         addGauge("decided_height", "The highest block decided locally.", CoreStatus::decidedHeight);
         addGauge(
                 "signing_stopped",
-                "1 if the cluster has advanced for 5 s without an own unit.",
-                current -> current.maintenance().hasStoppedSigning() ? 1 : 0);
+                "1 if for 5 s an own unit has been due but not durable, or durable but not ordered with the others.",
+                current -> current.maintenance().isContributing() ? 0 : 1);
         addGauge(
                 "muted_validators",
                 "Validators with a fork proof against them.",
@@ -188,12 +189,21 @@ public final class ConsensusMetrics {
         return Math.max(0, status.quorumRound() - status.newestRounds().get(validatorIndex));
     }
 
-    private static int computeQuorumMargin(ServiceStatus status, IntPredicate isReachable) {
+    private static int computeQuorumMargin(ServiceStatus status, int ownIndex, IntPredicate isConnected) {
         Committee committee = status.getCommittee();
+        // The quorum round stops in a pause, so no validator lags behind it.
+        boolean isPaused = status.core().millisSinceCheckpoint() > ServiceStatus.CHECKPOINT_TIMEOUT_MILLIS;
+        List<Integer> stoppedMembers = isPaused ? status.listMembersWithoutNextUnit() : List.of();
+        IntPredicate isContributing = memberIndex -> !stoppedMembers.contains(memberIndex)
+                && (memberIndex == ownIndex
+                        ? status.core().maintenance().isContributing()
+                        : isConnected.test(memberIndex));
         long contributorCount = IntStream.range(0, committee.getValidatorCount())
-                .filter(index -> isReachable.test(committee.members().get(index).memberIndex()))
+                .filter(index ->
+                        isContributing.test(committee.members().get(index).memberIndex()))
                 .filter(index -> computeLagRounds(status.core(), index) <= MaintenanceCheck.MAX_SIGNER_LAG_ROUNDS)
                 .count();
-        return (int) contributorCount - committee.getQuorumSize();
+        int margin = (int) contributorCount - committee.getQuorumSize();
+        return isPaused ? Math.min(margin, -1) : margin;
     }
 }

@@ -18,7 +18,10 @@ public interface ObserverTransport extends NodeTransport {
     /** Counts the connected validators, and gives the most common error of the others. */
     String describeLinks();
 
-    /** True if the validator has reported a higher height within the last few seconds. */
+    /**
+     * True if the validator has recently reported a higher height, or waits at the cluster's. Also true until the first
+     * connection attempt has ended, because that shows no failure.
+     */
     boolean isAdvancing(int memberIndex);
 
     long getReceivedBytes();

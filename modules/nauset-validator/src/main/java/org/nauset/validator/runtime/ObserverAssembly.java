@@ -19,6 +19,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
 import org.nauset.protocol.file.ConfigException;
+import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.genesis.Member;
 import org.nauset.protocol.tls.TlsIdentity;
@@ -42,6 +43,8 @@ import org.nauset.validator.submission.SubmissionQueue;
 
 /** Creates, connects and starts the parts of an observer. Everything that needs closing goes on the resource stack. */
 final class ObserverAssembly {
+    private record StartedParts(ObserverTransport transport, StatusPublisher publisher, ApiServer server) {}
+
     private final ObserverSettings settings;
     private final Termination termination;
     private final ResourceStack resources;
@@ -51,7 +54,7 @@ final class ObserverAssembly {
     private @Nullable EpochRunner epochRunner;
 
     /** Set once the observer has started. */
-    private volatile @Nullable ObserverTransport startedTransport;
+    private volatile @Nullable StartedParts startedParts;
 
     ObserverAssembly(ObserverSettings settings, Termination termination, ResourceStack resources) {
         this.settings = settings;
@@ -120,7 +123,7 @@ final class ObserverAssembly {
                         ServiceMetrics.register(node.metrics, server, submissions, publisher::getStatus)));
         StorageMetrics.register(node.metrics, store);
         health.markStarted(publisher);
-        startedTransport = transport;
+        startedParts = new StartedParts(transport, publisher, server);
         return publisher;
     }
 
@@ -154,28 +157,50 @@ final class ObserverAssembly {
     }
 
     private MonitoringServer.@Nullable Health checkHealth(HealthChecks health, String path, String query) {
-        ObserverTransport transport = startedTransport;
+        StartedParts started = startedParts;
         MonitoringServer.Health result = health.checkHealth(path, query);
         return switch (path) {
             case "/maintenancez" -> new MonitoringServer.Health(true, "ordering does not depend on an observer");
-            case "/promotionz" -> checkPromotion(transport);
+            case "/promotionz" -> checkPromotion(started);
             case "/readyz" ->
-                result == null || result.isHealthy() || transport == null
+                result == null || result.isHealthy() || started == null
                         ? result
-                        : new MonitoringServer.Health(false, result.detail() + "; " + transport.describeLinks());
+                        : new MonitoringServer.Health(
+                                false,
+                                result.detail() + "; the newest block is lagSeconds="
+                                        + Math.round(started.server().computeBlockTimeLagSeconds())
+                                        + " behind this host's clock; "
+                                        + started.transport().describeLinks());
             default -> result;
         };
     }
 
     /** No safety depends on this answer. It only keeps two working instances from taking each other's connections. */
-    private MonitoringServer.Health checkPromotion(@Nullable ObserverTransport transport) {
-        if (transport == null) {
+    private MonitoringServer.Health checkPromotion(@Nullable StartedParts started) {
+        if (started == null) {
             return new MonitoringServer.Health(false, "the observer is replaying its log");
         }
-        return transport.isAdvancing(settings.memberIndex())
-                ? new MonitoringServer.Health(
-                        false, "validatorIndex=" + settings.memberIndex() + " is running and certifies blocks")
+        ObserverTransport transport = started.transport();
+        String firstSite = "validatorIndex=" + settings.memberIndex();
+        if (transport.isAdvancing(settings.memberIndex())) {
+            return new MonitoringServer.Health(
+                    false,
+                    firstSite
+                            + (transport.isConnected(settings.memberIndex())
+                                    ? " is running and keeps up with the others"
+                                    : " is still being dialled"));
+        }
+        // An observer that is cut off or refused sees no first site either.
+        Committee committee = started.publisher().getStatus().getCommittee();
+        long advancingCount = committee.listMemberIndexes().stream()
+                .filter(index -> transport.isConnected(index) && transport.isAdvancing(index))
+                .count();
+        return advancingCount > committee.getFaultBound()
+                ? new MonitoringServer.Health(true, firstSite + " reports no new block")
                 : new MonitoringServer.Health(
-                        true, "validatorIndex=" + settings.memberIndex() + " reports no new block");
+                        false,
+                        "the state of " + firstSite + " is unknown, because only validatorCount=" + advancingCount
+                                + " report the cluster's height; expected more than " + committee.getFaultBound() + "; "
+                                + transport.describeLinks());
     }
 }

@@ -72,11 +72,10 @@ public final class Validator extends Node {
         if (fileNames == null ? Files.notExists(directory) : fileNames.length == 0) {
             LOGGER.warn(
                     "data_directory={} is missing or empty, so this validator treats its disk as lost and signs nothing"
-                            + " until quorumSize={} other validators answer. A new cluster cannot start that way: if this"
+                            + " until a quorum of the current committee answers, not counting itself. A new cluster cannot start that way: if this"
                             + " validator has never been active, stop it and replace the directory with the data/ that"
                             + " `nauset ceremony install` wrote",
-                    directory,
-                    config.genesis().getQuorumSize());
+                    directory);
         }
     }
 }

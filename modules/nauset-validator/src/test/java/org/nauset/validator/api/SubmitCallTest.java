@@ -149,9 +149,9 @@ final class SubmitCallTest {
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("millisSinceCheckpoint=9000");
         // A pause of 5 s refuses nothing.
         fixture.millisSinceCheckpoint = 6_000;
-        fixture.maintenance = new MaintenanceStatus(true, false, null, null);
+        fixture.maintenance = new MaintenanceStatus(true, false, false, null, null);
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("is muted");
-        fixture.maintenance = new MaintenanceStatus(false, true, null, null);
+        fixture.maintenance = new MaintenanceStatus(false, true, false, null, null);
         assertThat(submitEnvelope(stream, envelope).getError().getMessage()).contains("has stopped signing");
         fixture.maintenance = MaintenanceStatus.STARTING;
         fixture.isDiskNearlyFull = true;

@@ -11,7 +11,6 @@ import java.util.Random;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.FollowerCore;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -51,9 +50,8 @@ class ObserverPhaseTest implements Clock {
         return GENESIS.timestampMillis() + CLUSTER_AGE_MILLIS;
     }
 
-    /** A known issue: statuses that have waited on a slow link count as current from their arrival. */
+    /** The statuses have waited on a slow link, and arrive together. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void delayedStatusesDoNotActivateAnObserverWithoutARecentBlockOrRoundTrip(@TempDir Path directory) {
         ClusterContext cluster = new ClusterContext(GENESIS, new NativeSignatureSchemes());
         try (LogStore store = LogStore.open(

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.validator.config.ObserverSettings;
 import org.nauset.validator.config.ValidatorConfig;
@@ -26,9 +25,7 @@ class PromotionCheckTest {
                 .isEqualTo(200);
     }
 
-    /** A known issue: a first site that reports no new block counts as lost. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesAPromotionWhileOrderingPausesBesideARunningFirstSite() throws Exception {
         assertThat(requestStatusCode(createTransport(index -> index < 2, _ -> false)))
                 .isEqualTo(503);

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.protocol.control.Proposal;
 import org.nauset.protocol.control.ProposalBuilder;
 import org.nauset.protocol.control.SampleChange;
@@ -21,9 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** The warning of a validator that starts without its data directory. No peer runs. */
 class RecoveryWarningTest {
-    /** A known issue. The quorum of the genesis is 5 of 7, and that of epoch 1 is 6 of 8. */
+    /** The quorum of the genesis is 5 of 7, and that of epoch 1 is 6 of 8. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void warningNamesNoGenesisQuorumAfterTheCommitteeHasGrown(@TempDir Path directory) throws IOException {
         Path configFile = TestConfigFiles.writeValidator(
                 directory, SampleChange.CLUSTER, 0, """

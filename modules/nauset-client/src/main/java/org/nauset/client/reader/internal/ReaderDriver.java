@@ -1,4 +1,5 @@
 package org.nauset.client.reader.internal;
+import org.nauset.protocol.block.BlockAgeLimit;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;

@@ -1,10 +1,10 @@
-package org.nauset.client.reader.internal;
+package org.nauset.protocol.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-final class BlockAgeLimitTest {
+public final class BlockAgeLimitTest {
     private final BlockAgeLimit limit = new BlockAgeLimit();
 
     @Test

@@ -1,7 +1,7 @@
-package org.nauset.client.reader.internal;
+package org.nauset.protocol.block;
 
 /** How old the newest certified block of a server that keeps up can be, judged by the observed block times. One thread records. */
-final class BlockAgeLimit {
+public final class BlockAgeLimit {
     /** The validators' default idle_round_interval_millis. */
     private static final long MIN_INTERVAL_MILLIS = 500;
 
@@ -18,12 +18,12 @@ final class BlockAgeLimit {
     private volatile long intervalMillis = MIN_INTERVAL_MILLIS;
 
     /** @param blockTimeMillis by which the block time has advanced over blockCount heights */
-    void recordAdvance(long blockCount, long blockTimeMillis) {
+    public void recordAdvance(long blockCount, long blockTimeMillis) {
         long sampleMillis = Math.min(blockTimeMillis / Math.max(1, blockCount), MAX_INTERVAL_MILLIS);
         intervalMillis = Math.max(MIN_INTERVAL_MILLIS, Math.max(sampleMillis, intervalMillis * 7 / 8));
     }
 
-    long getMaxAgeMillis() {
+    public long getMaxAgeMillis() {
         return DELIVERY_MILLIS + CERTIFICATION_ROUND_COUNT * intervalMillis;
     }
 }

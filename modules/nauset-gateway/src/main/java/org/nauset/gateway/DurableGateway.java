@@ -24,6 +24,7 @@ import org.nauset.gateway.internal.journal.SqlJournalPort;
 import org.nauset.gateway.internal.port.ClusterPort;
 import org.nauset.gateway.internal.port.GatewayClock;
 import org.nauset.gateway.internal.port.RequestSecret;
+import org.nauset.gateway.internal.port.TimedDelivery;
 import org.nauset.gateway.internal.session.InstanceContext;
 import org.nauset.gateway.internal.session.Request;
 import org.nauset.protocol.api.CallerRole;
@@ -93,6 +94,16 @@ public final class DurableGateway implements AutoCloseable {
      */
     public static DurableGateway open(
             ClientContext context, Credentials credentials, GatewaySettings settings, JournalSettings journal) {
+        return open(context, credentials, settings, journal, START_TIMEOUT);
+    }
+
+    /** Blocks for at most startTimeout, which may be zero. A later failure of the start fails {@link #waitForTermination}. */
+    public static DurableGateway open(
+            ClientContext context,
+            Credentials credentials,
+            GatewaySettings settings,
+            JournalSettings journal,
+            Duration startTimeout) {
         CallbackGuard.checkMayBlock("DurableGateway.open");
         credentials.checkRole(CallerRole.GATEWAY);
         return new DurableGateway(
@@ -102,7 +113,7 @@ public final class DurableGateway implements AutoCloseable {
                 () -> new NetworkClusterPort(context, credentials, settings),
                 new SystemClock(),
                 JOURNAL_TIMEOUT,
-                START_TIMEOUT);
+                startTimeout);
     }
 
     /**
@@ -201,7 +212,21 @@ public final class DurableGateway implements AutoCloseable {
 
     /** For diagnosis. Null unless this instance has sent the instruction, and its outcome is among the latest 65,536. */
     public @Nullable Delivery findDelivery(Outcome outcome) {
-        return context.cluster().findDelivery(outcome.receipt().leaf().ordinal());
+        TimedDelivery found =
+                context.cluster().findDelivery(outcome.receipt().leaf().ordinal());
+        return found == null ? null : found.delivery();
+    }
+
+    /**
+     * Like {@link #findDelivery(Outcome)}, but the two durations divide the whole time from startNanos to the receipt. So
+     * creditMillis includes the wait for a session and for the envelope's other instructions.
+     *
+     * @param startNanos a value of System.nanoTime
+     */
+    public @Nullable Delivery findDelivery(Outcome outcome, long startNanos) {
+        TimedDelivery found =
+                context.cluster().findDelivery(outcome.receipt().leaf().ordinal());
+        return found == null ? null : found.measureFrom(startNanos);
     }
 
     public DurableStatus getStatus() {

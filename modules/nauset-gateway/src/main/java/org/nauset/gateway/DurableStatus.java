@@ -9,12 +9,18 @@ import org.nauset.client.gateway.GatewayStatistics;
  * @param detail explains the phase
  * @param pendingCount the journal's instructions without an outcome; 0 unless this instance holds the journal
  * @param gateway the statistics of the connection to the cluster, or null without one
+ * @param isReady true if the instance is ACTIVE, its gateway key is not revoked, and it sees the cluster advance
  */
 public record DurableStatus(
         Phase phase,
         String detail,
         int pendingCount,
-        @Nullable GatewayStatistics gateway) {
+        @Nullable GatewayStatistics gateway,
+        boolean isReady) {
+    public DurableStatus(Phase phase, String detail, int pendingCount, @Nullable GatewayStatistics gateway) {
+        this(phase, detail, pendingCount, gateway, phase == Phase.ACTIVE);
+    }
+
     /** An instance passes through these in order, and returns to CONNECTING when it loses the journal. */
     public enum Phase {
         /** Its database does not answer or holds an incomplete journal. It refuses every call. */

@@ -74,9 +74,10 @@ public final class GatewayCommand {
     @Command(
             name = "serve",
             description = "Submits each idempotency key exactly once, over HTTP. Runs in the foreground.",
-            footer = "%nAny signal may stop it at any time; after SIGTERM or SIGINT it waits up to 3 s for pending"
-                    + " outcomes. It exits with code 1 if the cluster rejects its key, another program uses that"
-                    + " key, or its certificate has expired.")
+            footer =
+                    "%nAny signal may stop it at any time; after SIGTERM or SIGINT it waits up to 3 s for pending"
+                            + " outcomes. It exits with code 1 if its key is not enrolled, another program uses that"
+                            + " key, or its certificate has expired. With a revoked key it still reports outcomes, but is not ready.")
     void serveRequests(@Mixin ServeOptions options) throws Exception {
         JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.readForBatching(options.configOption.getFile());
@@ -87,8 +88,9 @@ public final class GatewayCommand {
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);
             CompletableFuture<DurableGateway> opened = new CompletableFuture<>();
             Runtime.getRuntime().addShutdownHook(new Thread(() -> drainGateway(opened), "nauset-drain"));
-            try (DurableGateway gateway =
-                    DurableGateway.open(context, credentials, GatewaySettings.fromConfig(config), journal)) {
+            // The probes must be answered while the gateway waits for its database or a quorum.
+            try (DurableGateway gateway = DurableGateway.open(
+                    context, credentials, GatewaySettings.fromConfig(config), journal, Duration.ZERO)) {
                 opened.complete(gateway);
                 server.startServing(new ServiceHandler(new GatewayService(gateway, options.logsOutcomes), token));
                 System.err.println("Listening on " + server.getUrl());

@@ -54,7 +54,7 @@ public final class GatewayService implements HttpService {
                 status.gateway() == null ? null : status.gateway().keyError();
         return new Health(
                 status.phase() != Phase.CLOSED,
-                status.phase() == Phase.ACTIVE && keyError == null,
+                status.isReady() && keyError == null,
                 status.phase().name().toLowerCase(Locale.ROOT) + ": "
                         + (keyError == null ? status.detail() : keyError.getMessage()));
     }

@@ -96,12 +96,15 @@ final class OutcomeLog {
                 .addKeyValue("height", outcome.receipt().checkpoint().header().height())
                 .addKeyValue("read_ms", computeMillis(trace.beginNanos(), trace.bodyNanos()))
                 .addKeyValue("journal_ms", computeMillis(trace.bodyNanos(), journalNanos));
-        Delivery delivery = isRepeat ? null : gateway.findDelivery(outcome);
+        Delivery delivery = isRepeat ? null : gateway.findDelivery(outcome, journalNanos);
         if (delivery != null) {
             event = event.addKeyValue("credit_ms", delivery.creditMillis())
                     .addKeyValue("cluster_ms", delivery.clusterMillis())
                     .addKeyValue("validators", delivery.validatorIndexes())
                     .addKeyValue("resend_count", delivery.resendCount());
+        } else if (!isRepeat) {
+            // An earlier process has sent the instruction.
+            event = event.addKeyValue("cluster_ms", computeMillis(journalNanos, System.nanoTime()));
         }
         event.addKeyValue("total_ms", computeMillis(trace.beginNanos(), System.nanoTime()))
                 .log("Outcome");

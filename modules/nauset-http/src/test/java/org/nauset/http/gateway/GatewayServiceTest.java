@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.member.MemberClient;
@@ -15,9 +14,7 @@ import org.nauset.gateway.JournalSettings;
 import org.nauset.http.server.HttpService;
 
 class GatewayServiceTest {
-    /** A known issue: a load balancer keeps routing payments to it. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void gatewayWithARevokedKeyIsNotReady(@TempDir Path directory) throws Exception {
         try (FakeCluster cluster = new FakeCluster(4, 1);
                 DurableGateway gateway = DurableGateway.open(

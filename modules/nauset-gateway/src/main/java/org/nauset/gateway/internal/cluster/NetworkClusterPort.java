@@ -5,12 +5,12 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClusterWatcher;
 import org.nauset.client.Credentials;
-import org.nauset.client.Delivery;
 import org.nauset.client.gateway.GatewaySettings;
 import org.nauset.client.gateway.SessionChannel;
 import org.nauset.client.gateway.SessionConfirmer;
 import org.nauset.gateway.internal.port.ClusterChannel;
 import org.nauset.gateway.internal.port.ClusterPort;
+import org.nauset.gateway.internal.port.TimedDelivery;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Committee;
 
@@ -60,7 +60,7 @@ public final class NetworkClusterPort implements ClusterPort {
     }
 
     @Override
-    public @Nullable Delivery findDelivery(long ordinal) {
+    public @Nullable TimedDelivery findDelivery(long ordinal) {
         return deliveries.findDelivery(ordinal);
     }
 

@@ -2,7 +2,6 @@ package org.nauset.gateway.internal.port;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.nauset.client.Delivery;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Committee;
 
@@ -29,7 +28,7 @@ public interface ClusterPort extends AutoCloseable {
     ClusterChannel openChannel(long fromOrdinal, Runnable wakeUpHandler);
 
     /** For diagnosis. Null unless this instance has recently sent the entry with that ordinal. Thread-safe. */
-    default @Nullable Delivery findDelivery(long ordinal) {
+    default @Nullable TimedDelivery findDelivery(long ordinal) {
         return null;
     }
 

@@ -34,6 +34,9 @@ final class JournalHolder implements AutoCloseable {
      */
     static final long PROGRESS_TIMEOUT_MILLIS = 60_000;
 
+    /** Twenty idle rounds, and enough for the search for a validator that answers. */
+    private static final long ADVANCE_TIMEOUT_MILLIS = 10_000;
+
     private final InstanceContext context;
     private final HeldJournal journal;
     private final PendingTable table;
@@ -64,6 +67,11 @@ final class JournalHolder implements AutoCloseable {
     /** When the last receipt arrived, or else when the wait for a session or an outcome began. */
     private long progressMillis;
 
+    private long verifiedHeight;
+
+    /** When the last receipt or a higher checkpoint arrived. */
+    private long advanceMillis;
+
     JournalHolder(InstanceContext context, HeldJournal journal, Runnable wakeUpHandler) throws JournalException {
         this.context = context;
         this.journal = journal;
@@ -77,6 +85,7 @@ final class JournalHolder implements AutoCloseable {
         conflictingRequests = new ConflictingRequests(context.clock(), table);
         publishedHeight = context.getVerifiedHeight();
         progressMillis = context.clock().getMonotonicMillis();
+        advanceMillis = progressMillis;
         channel = context.cluster().openChannel(records.getNextOrdinal(), wakeUpHandler);
         if (records.getRevocation() != null) {
             enterRevokedState(SessionState.REVOKED);
@@ -129,19 +138,27 @@ final class JournalHolder implements AutoCloseable {
                     table.getCount(),
                     channel.getStatistics());
         }
+        boolean isClusterAdvancing = context.clock().getMonotonicMillis() - advanceMillis < ADVANCE_TIMEOUT_MILLIS;
         String detail = switch (state) {
             case OPENING ->
                 opener.isAttemptFinal()
                         ? "the gateway is comparing its journal with the order, at ordinal=" + records.getNextOrdinal()
                         : "the gateway is waiting for a quorum of validators to open its session";
-            case OPEN -> Objects.requireNonNullElse(records.describeRefusal(), "this instance holds the journal");
+            case OPEN ->
+                Objects.requireNonNullElse(
+                        records.describeRefusal(),
+                        isClusterAdvancing
+                                ? "this instance holds the journal"
+                                : "no validator has recently sent a checkpoint above height=" + verifiedHeight
+                                        + ", so payments wait in the journal");
             case REVOKED, REVOCATION_PRUNED -> "the gateway key is revoked";
         };
         return new DurableStatus(
                 state == SessionState.OPENING ? Phase.RECOVERING : Phase.ACTIVE,
                 detail,
                 table.getCount(),
-                state.isRevoked() ? null : channel.getStatistics());
+                state.isRevoked() ? null : channel.getStatistics(),
+                state == SessionState.OPEN && isClusterAdvancing);
     }
 
     @Override
@@ -297,6 +314,7 @@ final class JournalHolder implements AutoCloseable {
     }
 
     private void enterRevokedState(SessionState revokedState) {
+        LOGGER.warn("The gateway key is revoked, so this instance pays no further key");
         state = revokedState;
         channel.close();
     }
@@ -321,12 +339,15 @@ final class JournalHolder implements AutoCloseable {
     /** G8: the height does not advance while envelopes wait and no receipt arrives, except early in a replay or a wait for credit. */
     private void publishHeight(boolean hasReceipt) throws JournalException {
         long nowMillis = context.clock().getMonotonicMillis();
+        long height = context.getVerifiedHeight();
+        advanceMillis = hasReceipt || height > verifiedHeight ? nowMillis : advanceMillis;
+        verifiedHeight = height;
         boolean hasProgress = hasReceipt || (state != SessionState.OPENING && table.getCount() == 0);
         progressMillis = hasProgress ? nowMillis : progressMillis;
         if (hasProgress
                 || (nowMillis - progressMillis < PROGRESS_TIMEOUT_MILLIS
                         && (opener.isAttemptFinal() || channel.getStatistics().isAwaitingCredit()))) {
-            publishedHeight = context.getVerifiedHeight();
+            publishedHeight = height;
         }
         journal.publishHeight(publishedHeight);
     }

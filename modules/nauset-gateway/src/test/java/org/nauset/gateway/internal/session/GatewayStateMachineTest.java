@@ -600,4 +600,21 @@ class GatewayStateMachineTest extends ScriptedFixture {
 
         assertThat(first.getPhase()).isEqualTo(Phase.RECOVERING);
     }
+
+    @Test
+    void isReadyOnlyWhileTheClusterAdvances() {
+        first.openSession();
+        runCluster(20_000, first);
+        assertThat(first.machine.getStatus().isReady()).isTrue();
+
+        first.isIsolated = true;
+        runCluster(11_000, first);
+        assertThat(first.machine.getStatus().isReady()).isFalse();
+        assertThat(first.machine.getStatus().detail()).contains("no validator has recently sent a checkpoint");
+        assertThat(first.submit("a", "pay")).isCompleted();
+
+        first.isIsolated = false;
+        first.runStep();
+        assertThat(first.machine.getStatus().isReady()).isTrue();
+    }
 }

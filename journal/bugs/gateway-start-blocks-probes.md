@@ -1,0 +1,13 @@
+# An HTTP gateway that started during an outage answered nothing for 10 s
+
+**Found by:** an independent test.
+
+**How it showed:** The port accepted connections, and every request hung, also `/livez`.
+
+**Cause:** The server began only after `DurableGateway.open`, which waits up to 10 s for a session.
+
+**Fix:** The command opens the gateway without waiting. A failure of the start still ends the process.
+
+**Test:** `GatewayProcessTest.paysOnceAndSupportsReconciliation` restarts the gateway without a quorum, and expects its `Listening` line before the phase `RECOVERING` has lasted.
+
+**Cost:** A request in the first second gets 503 instead of waiting.

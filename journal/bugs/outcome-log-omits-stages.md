@@ -1,0 +1,13 @@
+# `--log-outcomes` counted two waits in no stage
+
+**Found by:** an independent test.
+
+**How it showed:** A payment that waited 8 s for a quorum after a restart had neither `credit_ms` nor `cluster_ms`, and batched ones had 50 ms in no stage. The manual blames that remainder on the gateway's CPU or disk.
+
+**Cause:** The stages were those of the envelope, which exists only after the session and the batch.
+
+**Fix:** The two stages now divide the whole time from the journal's commit to the receipt. If an earlier process has sent the instruction, all of it is `cluster_ms`.
+
+**Test:** `TimedDeliveryTest` covers the arithmetic, which did not exist before.
+
+**Cost:** None.

@@ -57,7 +57,7 @@ final class RecordSource {
         List<SourceRecord> records = new ArrayList<>();
         try {
             addEntries(records);
-            addWatermark(records);
+            addWatermark(records, settings.watermarkIntervalMillis());
             reportDelay(stream.getLastError());
         } catch (ConnectException exception) {
             failure = exception;
@@ -65,6 +65,8 @@ final class RecordSource {
             if (error.getCode() == ErrorCode.UNAVAILABLE || error.getCode() == ErrorCode.OVERLOADED) {
                 reportDelay(error);
             } else {
+                // The last watermark of a removed member's inbox precedes REVOKED.
+                addWatermark(records, 1);
                 failure = new ConnectException("cannot read " + formatCursor() + ": " + error.getMessage(), error);
             }
         }
@@ -93,9 +95,9 @@ final class RecordSource {
         }
     }
 
-    private void addWatermark(List<SourceRecord> records) {
+    private void addWatermark(List<SourceRecord> records, long minAdvanceMillis) {
         long watermarkMillis = stream.getWatermark().toEpochMilli();
-        if (watermarkMillis - offset.watermarkMillis() >= settings.watermarkIntervalMillis()) {
+        if (watermarkMillis - offset.watermarkMillis() >= minAdvanceMillis) {
             offset = new StreamOffset(offset.nextCursor(), watermarkMillis);
             records.add(createRecord(WATERMARK_KEY, JsonDocuments.formatDocument(offset.formatFields(kind), false)));
         }

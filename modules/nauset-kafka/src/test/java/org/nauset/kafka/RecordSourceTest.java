@@ -115,6 +115,15 @@ class RecordSourceTest {
         assertThat(source.readBatch()).hasSize(1);
     }
 
+    @Test
+    void lastWatermarkPrecedesTheFailure() {
+        addFailure(ErrorCode.REVOKED);
+        watermarkMillis = 10_001;
+
+        assertThat(source.readBatch()).extracting(SourceRecord::key).containsExactly("watermark");
+        assertThatThrownBy(source::readBatch).hasMessageContaining("REVOKED");
+    }
+
     private static TestLine createLine(long ordinal, String payload) {
         return new TestLine(ordinal, 11_000, payload);
     }

@@ -107,6 +107,11 @@ public final class InboxReader implements AutoCloseable {
         return Instant.ofEpochMilli(watermarkMillis);
     }
 
+    /** True if the member is removed, and every entry of its inbox has been returned and decided. Reads then fail with REVOKED. */
+    public boolean isComplete() {
+        return !hasUndecidedEntry && driver.isFinalEnd(nextOrdinal);
+    }
+
     /** The most recent failure since the last block, or else why a read has timed out; null if the inbox is only idle. */
     public @Nullable ClientException getLastError() {
         ClientException error = queue.getLastError();

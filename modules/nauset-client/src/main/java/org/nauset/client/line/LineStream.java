@@ -22,6 +22,11 @@ public interface LineStream extends AutoCloseable {
     @Nullable
     ClientException getLastError();
 
+    /** True if no line will ever follow, because the inbox's member is removed. */
+    default boolean isComplete() {
+        return false;
+    }
+
     ReaderStatistics getStatistics();
 
     @Override

@@ -3,6 +3,7 @@ package org.nauset.client.line;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -23,6 +24,7 @@ public final class LineStreams {
             Supplier<Instant> watermarkReader,
             Supplier<@Nullable ClientException> lastErrorReader,
             Supplier<ReaderStatistics> statisticsReader,
+            BooleanSupplier completionReader,
             Runnable closer)
             implements LineStream {
         @Override
@@ -56,6 +58,11 @@ public final class LineStreams {
         }
 
         @Override
+        public boolean isComplete() {
+            return completionReader.getAsBoolean();
+        }
+
+        @Override
         public void close() {
             closer.run();
         }
@@ -72,6 +79,7 @@ public final class LineStreams {
                 reader::getWatermark,
                 reader::getLastError,
                 reader::getStatistics,
+                () -> false,
                 reader::close);
     }
 
@@ -89,6 +97,7 @@ public final class LineStreams {
                 reader::getWatermark,
                 reader::getLastError,
                 reader::getStatistics,
+                reader::isComplete,
                 closer);
     }
 

@@ -163,6 +163,9 @@ final class Feed implements AutoCloseable {
                 default -> statusCode;
             };
         }
+        if (cause instanceof ClientException error && error.getCode() == ErrorCode.OVERLOADED) {
+            statusCode = HttpStatus.TOO_MANY_REQUESTS_429;
+        }
         return new HttpRefusalException(
                 statusCode,
                 "cannot read " + kind.getCursorName() + "=" + cursor + ": "
@@ -175,7 +178,7 @@ final class Feed implements AutoCloseable {
 
     private void readStream(LongFunction<LineStream> opener, long fromCursor) {
         try (LineStream stream = opener.apply(fromCursor)) {
-            while (waitForCapacity()) {
+            while (waitForCapacity() && !stream.isComplete()) {
                 try {
                     appendLines(
                             stream.readLines(READ_TIMEOUT).stream()
@@ -183,11 +186,15 @@ final class Feed implements AutoCloseable {
                                     .toList(),
                             stream);
                 } catch (ClientException error) {
+                    if (stream.isComplete()) {
+                        break;
+                    }
                     recordFailure(error);
                     // The stream keeps trying, unless it is closed, and then it throws at once.
                     Thread.sleep(READ_TIMEOUT);
                 }
             }
+            serveEnd(stream);
         } catch (RuntimeException exception) {
             LOGGER.warn("Reading stream={} has failed: {}", kind.getName(), exception.toString());
             recordFailure(exception);
@@ -221,6 +228,23 @@ final class Feed implements AutoCloseable {
         }
         if (!lines.isEmpty() || isCurrent != wasCurrent) {
             notifyAll();
+        }
+    }
+
+    /** Serves the window of a complete stream, with its last watermark, until the feed is closed. */
+    private synchronized void serveEnd(LineStream stream) throws InterruptedException {
+        if (isClosed) {
+            return;
+        }
+        window.appendLines(List.of(), stream.getWatermark().toEpochMilli());
+        window.markComplete();
+        stream.close();
+        isCurrent = true;
+        missingCount = 0;
+        conclusiveError = null;
+        notifyAll();
+        while (!isClosed) {
+            wait();
         }
     }
 

@@ -23,6 +23,7 @@ final class LineWindow {
     private long endOffsetBytes;
     private long requestedCursor;
     private long watermarkMillis;
+    private boolean isComplete;
 
     LineWindow(long fromCursor) {
         endCursor = fromCursor;
@@ -51,6 +52,11 @@ final class LineWindow {
 
     void recordRequest(long cursor) {
         requestedCursor = Math.max(requestedCursor, cursor);
+    }
+
+    /** No line will be appended. */
+    void markComplete() {
+        isComplete = true;
     }
 
     /** Whether the blocks after the requested one already fill the next pages. */
@@ -108,6 +114,6 @@ final class LineWindow {
                 ? getLine(nextCursor).timestampMillis()
                 : Math.max(
                         watermarkMillis, lines.isEmpty() ? 0 : lines.getLast().timestampMillis());
-        return new Page(lines, nextCursor, pageWatermarkMillis);
+        return new Page(lines, nextCursor, pageWatermarkMillis, isComplete && nextCursor == endCursor);
     }
 }

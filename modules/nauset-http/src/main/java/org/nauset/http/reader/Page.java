@@ -11,8 +11,9 @@ import org.nauset.protocol.encoding.Bytes;
  *
  * @param nextCursor after the last line, but never after an undecided one
  * @param watermarkMillis no entry from nextCursor on is dated before it
+ * @param isComplete no entry will ever follow, because the inbox's member is removed
  */
-record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
+record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis, boolean isComplete) {
     /** A page ends with the line that reaches this size. */
     static final int MAX_BYTES = 4 << 20;
 
@@ -31,8 +32,9 @@ record Page(List<EncodedLine> lines, long nextCursor, long watermarkMillis) {
             }
             writer.writeFixedBytes(lines.get(index).json());
         }
-        return writer.writeFixedBytes(encodeText("],\"" + kind.getNextCursorName() + "\":" + nextCursor
-                        + ",\"watermark\":" + watermarkMillis + ",\"stream\":\"" + streamId + "\"}\n"))
+        return writer.writeFixedBytes(encodeText(
+                        "],\"" + kind.getNextCursorName() + "\":" + nextCursor + ",\"watermark\":" + watermarkMillis
+                                + ",\"stream\":\"" + streamId + (isComplete ? "\",\"is_complete\":true}\n" : "\"}\n")))
                 .toBytes();
     }
 

@@ -225,6 +225,15 @@ class FeedPoolTest {
         assertThat(pool.getFeedCount()).isZero();
     }
 
+    @Test
+    void streamWhoseKeyHasNoFreeConnectionIsReportedAsBusy() {
+        pool = createPool(new FeedLimits(2, Duration.ofMillis(20), TIMEOUT, TIMEOUT, TIMEOUT));
+        streams.thrownError = new ClientException(ErrorCode.OVERLOADED, "connectionCount=32");
+        waitUntil("the refusal has the cause", TIMEOUT, () -> readRefusal(0).contains("connectionCount=32"));
+
+        assertThatThrownBy(() -> readPage(0, 1)).hasFieldOrPropertyWithValue("statusCode", 429);
+    }
+
     private FeedPool createPool(FeedLimits limits) {
         return new FeedPool(StreamKind.INBOX, streams::openStream, limits);
     }

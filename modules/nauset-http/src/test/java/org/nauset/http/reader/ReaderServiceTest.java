@@ -268,6 +268,29 @@ class ReaderServiceTest {
         assertThat(sendRequest("/metrics", null).body()).contains("opened_streams_total{stream=\"entries\"} 0.0");
     }
 
+    @Test
+    void inboxOfARemovedMemberEndsWithItsLastWatermark(@TempDir Path keyDirectory) throws Exception {
+        cluster.orderInstruction(ENTRY_COUNT, Attributes.NONE.withRecipients(List.of(0)));
+        cluster.orderInstruction(ENTRY_COUNT + 1, Attributes.NONE);
+        EpochProof proof = cluster.createEpochProof(
+                new ProposalBuilder(cluster.getContext().getCommittee(), 0)
+                        .removeMember(0)
+                        .putMember(SampleChange.createMember(4))
+                        .build(),
+                4);
+        cluster.getValidators().forEach(validator -> validator.setEpochProofs(proof));
+        keyring = Keyring.openOrCreate(keyDirectory.resolve("keyring"));
+        startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
+
+        long timestamp = readJson("/v1/inbox?from_ordinal=0", 200)
+                .at("/entries/0/timestamp")
+                .asLong();
+        FakeCluster.waitUntil(() -> readJson("/v1/inbox?from_ordinal=1", 200).has("is_complete"));
+        JsonNode page = readJson("/v1/inbox?from_ordinal=1", 200);
+        assertThat(page.get("entries")).isEmpty();
+        assertThat(page.get("watermark").asLong()).isGreaterThan(timestamp);
+    }
+
     private void startService(FeedLimits limits, int maxResponseBytes) throws Exception {
         service = new ReaderService(
                 cluster.getContext(), cluster.getReaderCredentials(), keyring, limits, maxResponseBytes);

@@ -1,5 +1,4 @@
 package org.nauset.client.reader.internal;
-import org.nauset.protocol.block.BlockAgeLimit;
 
 import io.netty.channel.EventLoop;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.nauset.client.internal.transport.ErrorTally;
 import org.nauset.client.internal.transport.ValidatorConnection;
 import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.protocol.api.CallerRole;
+import org.nauset.protocol.block.BlockAgeLimit;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
@@ -198,6 +198,12 @@ public final class ReaderDriver implements AutoCloseable {
     public long findWatermarkMillis(long nextPosition) {
         Tip newest = tip;
         return newest.endPosition() == nextPosition ? newest.timestampMillis() : 0;
+    }
+
+    /** True if a verified status proves that no entry will ever have nextPosition, as in a removed member's inbox. */
+    public boolean isFinalEnd(long nextPosition) {
+        Tip newest = tip;
+        return newest.endPosition() == nextPosition && protocol.isFinalHeight(context.getEpochChain(), newest.height());
     }
 
     public ReaderStatistics getStatistics() {

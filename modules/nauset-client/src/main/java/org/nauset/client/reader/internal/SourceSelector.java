@@ -28,6 +28,9 @@ import org.nauset.client.reader.ReaderStatistics;
  *       position is a source until it fails. The first block, or the owner's conclusion, makes the state STREAMING.
  * </ul>
  *
+ * <p>A source that gains time is not late, but may still be far slower than the others. So a reader that stays behind also races a random
+ * challenger against it every few seconds.
+ *
  * <p>Unless it is searching, a reader that is far behind distant validators also reads later ranges from other validators. A later
  * range never keeps its validator from becoming a source, because no other may have the next missing position.
  */
@@ -51,6 +54,15 @@ final class SourceSelector {
     /** Later ranges pause at this many buffered bytes. */
     private static final long MAX_TOTAL_BYTES = 96 << 20;
 
+    /** The lag from which a source is challenged, and the shortest interval between two challenges. */
+    private static final long CHALLENGE_INTERVAL_MILLIS = 5000;
+
+    /** Covers a distant challenger's slow start. If the reader's link is the limit, challenges take about 6% of it. */
+    private static final long CHALLENGE_MILLIS = 1000;
+
+    /** Half of 1 Gbit/s. No challenger would be much faster. */
+    private static final long SUFFICIENT_BYTES_PER_MILLI = 62_500;
+
     private enum State {
         STREAMING,
         RACING,
@@ -58,6 +70,7 @@ final class SourceSelector {
     }
 
     private final ReaderPort port;
+    private final RandomGenerator random;
     private final StandbyPool pool;
     private final BlockBuffer buffer;
     private final DelayMeter meter = new DelayMeter();
@@ -82,6 +95,12 @@ final class SourceSelector {
     /** The connections to the only validator, or 0 if the reader is not pinned. */
     private int pinnedLinkCount;
 
+    /** Since when the sources have been measured for the next challenge, what they have supplied, and whether the application has paused them. */
+    private long measurementMillis;
+
+    private long measuredBytes;
+    private boolean hasPaused;
+    private long nextChallengeMillis = CHALLENGE_INTERVAL_MILLIS;
     private int supplierIndex = -1;
     private long raceCount;
     private long failureCount;
@@ -96,6 +115,7 @@ final class SourceSelector {
             ReaderPort port,
             RandomGenerator random) {
         this.port = port;
+        this.random = random;
         pool = new StandbyPool(port, random);
         buffer = new BlockBuffer(fromPosition, port::deliverBlock);
         changeValidators(validators, preferredCount, faultBound, index -> false);
@@ -140,6 +160,7 @@ final class SourceSelector {
         closeFinishedRanges(nowMillis);
         updateState(isBufferFull, nowMillis);
         openSources(nowMillis);
+        challengeSourceIfDue(isBufferFull, nowMillis);
         openNextRange(nowMillis);
         for (EntryStream stream : streams.values()) {
             boolean isPaused = isSource(stream) ? isBufferFull : buffer.getTotalBytes() >= MAX_TOTAL_BYTES;
@@ -192,6 +213,7 @@ final class SourceSelector {
         long progressMillis = stream.recordBlock(block);
         if (buffer.addBlock(block)) {
             meter.recordProgress(progressMillis);
+            measuredBytes += block.sizeBytes();
             if (isSource) {
                 leader = stream;
                 supplierIndex = validatorIndex;
@@ -339,13 +361,43 @@ final class SourceSelector {
             ReaderLink link = waveCount < 2
                     ? candidates.get(0)
                     : Collections.max(candidates, Comparator.comparingLong(candidate -> candidate.connectMillis));
-            closeStreams(stream -> stream.link.equals(link));
-            long endPosition = streams.values().stream()
-                    .mapToLong(stream -> isSource(stream) ? stream.endPosition : stream.position)
-                    .reduce(buffer.getGapEndPosition(), Math::min);
-            EntryStream stream = openStream(link, position, endPosition);
-            leader = leader == null ? stream : leader;
+            openSource(link);
         }
+    }
+
+    private void openSource(ReaderLink link) {
+        closeStreams(stream -> stream.link.equals(link));
+        long endPosition = streams.values().stream()
+                .mapToLong(stream -> isSource(stream) ? stream.endPosition : stream.position)
+                .reduce(buffer.getGapEndPosition(), Math::min);
+        EntryStream stream = openStream(link, buffer.getReceivedPosition(), endPosition);
+        leader = leader == null ? stream : leader;
+    }
+
+    /** The times and the challengers are random, so that liars can neither foresee a challenge nor supply most challengers. */
+    private void challengeSourceIfDue(boolean isBufferFull, long nowMillis) {
+        hasPaused |= isBufferFull;
+        if (nowMillis < nextChallengeMillis) {
+            return;
+        }
+        long position = buffer.getReceivedPosition();
+        boolean isSlow = state == State.STREAMING
+                && pinnedLinkCount == 0
+                && !hasPaused
+                && meter.computeLagMillis(position, nowMillis) >= CHALLENGE_INTERVAL_MILLIS
+                && measuredBytes < SUFFICIENT_BYTES_PER_MILLI * (nowMillis - measurementMillis);
+        List<ReaderLink> candidates = isSlow ? listCandidates(position, stream -> true, nowMillis) : List.of();
+        if (!candidates.isEmpty()) {
+            state = State.RACING;
+            raceCount++;
+            stepStartMillis = nowMillis + CHALLENGE_MILLIS - STEP_MILLIS;
+            listSources().forEach(EntryStream::startStep);
+            openSource(candidates.get(random.nextInt(candidates.size())));
+        }
+        nextChallengeMillis = nowMillis + CHALLENGE_INTERVAL_MILLIS + random.nextLong(CHALLENGE_INTERVAL_MILLIS);
+        hasPaused = false;
+        measurementMillis = nowMillis;
+        measuredBytes = 0;
     }
 
     /** Limits the open-ended streams to one more range, and gives the rest to another validator. */

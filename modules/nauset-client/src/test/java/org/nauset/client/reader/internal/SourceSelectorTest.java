@@ -187,6 +187,18 @@ class SourceSelectorTest {
         assertThat(simulation.consumedPosition).isPositive();
     }
 
+    /** Honest validators alone need 15 s, and the liars would need 390 s. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void leavesLiarsThatServeACatchUpJustAboveTheMinimumSpeed(long seed) {
+        ReaderSimulation simulation = new ReaderSimulation(64, index -> 2, 120_000, seed);
+        simulation.validators.subList(0, 21).forEach(validator -> validator.maxBytesPerMilli = 1.3 * LOAD);
+        runUntilCurrent(simulation);
+
+        System.out.println("catchUpMillis=" + simulation.nowMillis);
+        assertThat(simulation.nowMillis).isLessThan(60_000);
+    }
+
     /** The first 21 validators are the nearest. */
     private static int computeRoundTripMillis(int validatorIndex) {
         return validatorIndex < 21 ? 2 : 15 + validatorIndex * 37 % 130;

@@ -187,6 +187,7 @@ These record results, and decide nothing that a later entry could replace. The r
 | [simulation-findings](simulation-findings.md) | What the simulator found |
 | [test-findings](test-findings.md) | What scripted tests, a review and fuzzing found |
 | [release-defects](release-defects.md) | Whether the tests find the defects of release 0.1.0 |
+| [contradictions-0.5.0](contradictions-0.5.0.md) | Where the documents disagreed, and each resolution |
 | [design-review](design-review.md) | A review for duplicated logic and outdated documents |
 | [library-assumptions](library-assumptions.md) | The code's assumptions, compared with the libraries' sources |
 | [library-assumptions-0.4.0](library-assumptions-0.4.0.md) | The same for databases, PKCS#11, HPKE, S3 and Kafka Connect |

@@ -20,7 +20,7 @@ groups:
         # A block is certified up to four rounds after its time, and idle rounds may be long.
         expr: |
           abs(nauset_block_time_lag_seconds) > 3
-            unless (nauset_block_time_lag_seconds > 0) < 1 + 4 / rate(nauset_certified_height[5m])
+            unless (nauset_block_time_lag_seconds > 0) < 1 + 4 / irate(nauset_certified_height[5m])
         for: 5m
         labels: {severity: warning}
         annotations:

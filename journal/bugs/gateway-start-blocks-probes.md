@@ -8,6 +8,6 @@
 
 **Fix:** The command opens the gateway without waiting. A failure of the start still ends the process.
 
-**Test:** `GatewayProcessTest.paysOnceAndSupportsReconciliation` restarts the gateway without a quorum, and expects its `Listening` line before the phase `RECOVERING` has lasted.
+**Test:** None, because only the time differs. The steps were repeated by hand.
 
 **Cost:** A request in the first second gets 503 instead of waiting.

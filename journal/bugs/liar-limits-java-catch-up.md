@@ -6,7 +6,7 @@
 
 **Cause:** A source was judged only against a fixed minimum speed.
 
-**Fix:** While a reader has been behind for 5 s, is not paused by its application and receives under 500 Mbit/s, it races one random validator against its source for 1 s, every 5 to 10 s. The one that is ahead stays. A bounded number of trials, as in TypeScript, was rejected, because a liar can wait until they are over.
+**Fix:** While a reader has been behind for 5 s, is not paused by its application and receives under 500 Mbit/s, it races one random validator against its source for 1 s, every 5 to 10 s. The one that is ahead stays, and a new standby replaces the other. A first version drew challengers from the existing standbys, of which all but one can be liars; it took 35 to 102 s. A bounded number of trials, as in TypeScript, was rejected, because a liar can wait until they are over.
 
 **Test:** `SourceSelectorTest.leavesLiarsThatServeACatchUpJustAboveTheMinimumSpeed`.
 

@@ -99,7 +99,7 @@ exec_nauset() {
     (
       {
         sleep "$AOT_CACHE_DELAY_SECONDS"
-        kill -0 $$ && NAUSET_JAVA_OPTS='' exec_nauset "$library_directory" "$options_directory" aot-cache
+        kill -0 $$ && NAUSET_JAVA_OPTS='' exec_nauset "$library_directory" "$options_directory" aot-cache --background
       } </dev/null >/dev/null 2>&1 &
     )
   fi

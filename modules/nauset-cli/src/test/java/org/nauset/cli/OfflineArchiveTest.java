@@ -23,6 +23,7 @@ import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.file.ConfigFile;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.DealtCluster;
 import org.nauset.storage.LogReader;
@@ -32,6 +33,7 @@ import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.history.ArchiveImport;
+import org.nauset.validator.peer.LoopbackPorts;
 
 /** The audit, export and import of block files and logs that are incomplete or forged. */
 class OfflineArchiveTest extends OfflineTestBase {
@@ -288,6 +290,40 @@ class OfflineArchiveTest extends OfflineTestBase {
             fixture.advanceTime(60_000);
             assertThat(file).exists();
         }
+    }
+
+    @Test
+    void observerImportsACopy() throws Exception {
+        Path genesisFile = ConfigFile.read(writeValidator()).getPath("genesis_file");
+        Path observerDirectory = directory.resolve("observer");
+        CommandResult.runCommand(
+                        directory,
+                        "",
+                        "client",
+                        "init",
+                        "--dir",
+                        observerDirectory,
+                        "--role=reader",
+                        "--genesis",
+                        genesisFile,
+                        "--member=index:0")
+                .assertSuccess();
+        Path configFile = Files.writeString(
+                observerDirectory.resolve("observer.toml"),
+                Files.readString(observerDirectory.resolve("reader.toml"))
+                        + "client_listen_address = \"127.0.0.1:1\"\nmetrics_listen_address = \"127.0.0.1:"
+                        + LoopbackPorts.reservePorts(1) + "\"\narchive_directory = \"archive\"\n");
+        CommandResult.runCommand(directory, "", "observer", "init-archive", "--new-volume", "--config", configFile)
+                .assertSuccess();
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, CHAIN.subList(0, 99));
+
+        CommandResult.runCommand(directory, "", "observer", "import-archive", "--config", configFile, copy)
+                .assertSuccess();
+
+        assertThat(runCommand("audit", "verify", observerDirectory.resolve("archive"))
+                        .assertSuccess()
+                        .output())
+                .contains("\"block_count\":99,");
     }
 
     private Path writeValidator() {

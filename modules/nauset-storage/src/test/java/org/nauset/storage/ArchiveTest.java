@@ -31,6 +31,7 @@ import org.nauset.storage.file.FileBuilder;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
+import org.nauset.storage.history.ArchiveImport;
 import org.nauset.storage.log.BlockRecords;
 
 class ArchiveTest extends StoreTestBase {
@@ -566,6 +567,30 @@ class ArchiveTest extends StoreTestBase {
         assertThat(getArchiveStatus().problem()).contains("clusterId=");
         assertThat(archiveDisk.listNames(".blocks")).isEmpty();
         assertThat(fixture.getArchive().getLogHeights()).isEqualTo(LongRanges.of(1, 200));
+    }
+
+    @Test
+    void importSeesWhenTheStoreServesItsFiles() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 200);
+        TestDisk copy = archiveDisk;
+        archiveDisk = createDisk("new-archive");
+        StoreSettings settings = initializeArchive(1).withArchiveFirstHeight(150);
+        openStore(settings);
+        fixture.runRounds(201, 400);
+        ArchiveImport archiveImport =
+                new ArchiveImport(settings, LogReader.open(TestStore.SETTINGS, List.of(copy)), _ -> true);
+        archiveImport.importFile(2);
+        fixture.ledger.assertAbsent(fixture.getArchive(), 25);
+        assertThat(archiveImport.countUnindexedFiles()).isOne();
+
+        for (int stepCount = 0; stepCount < 40 && archiveImport.countUnindexedFiles() > 0; stepCount++) {
+            assertThat(fixture.getArchive().readBlock(25)).isNull();
+            fixture.advanceTime(500);
+        }
+
+        assertThat(fixture.getArchive().readBlock(25)).isNotNull();
+        assertThat(archiveImport.countUnindexedFiles()).isZero();
     }
 
     private void assertArchiveCatchesUp() {

@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import org.nauset.admin.CommandException;
 import org.nauset.admin.jvm.AotCache;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code nauset aot-cache}. */
 @Command(
@@ -19,12 +20,17 @@ import picocli.CommandLine.Command;
                     + " created again."
         })
 public final class AotCacheCommand implements Callable<Integer> {
+    @Option(
+            names = "--background",
+            description = "Fails instead of waiting for another training run. The launcher sets it.")
+    boolean isBackground;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         AotCache cache = AotCache.findForThisJvm()
                 .orElseThrow(() -> new CommandException(
                         "the AOT cache needs a non-empty NAUSET_AOT_CACHE_DIR and a class path of jars"));
-        AotCacheWriter.createIfMissing(cache);
+        AotCacheWriter.createIfMissing(cache, !isBackground);
         System.out.println(cache.file());
         return 0;
     }

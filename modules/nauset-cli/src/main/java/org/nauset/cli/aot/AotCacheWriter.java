@@ -38,7 +38,7 @@ public final class AotCacheWriter {
             Optional<AotCache> cache = AotCache.findForThisJvm();
             if (cache.isPresent() && !cache.get().isUsable()) {
                 LOGGER.info("creating the AOT cache file={}", cache.get().file());
-                createIfMissing(cache.get());
+                createIfMissing(cache.get(), /* waitsForLock= */ true);
             }
         } catch (IOException | CommandException e) {
             LOGGER.info("validators start without an AOT cache: {}", e.toString());
@@ -47,8 +47,8 @@ public final class AotCacheWriter {
         }
     }
 
-    /** Returns when the cache is usable. Concurrent processes wait for one training run. */
-    static void createIfMissing(AotCache cache) throws IOException, InterruptedException {
+    /** Returns when the cache is usable. Concurrent processes wait for one training run, or fail unless waitsForLock is true. */
+    static void createIfMissing(AotCache cache, boolean waitsForLock) throws IOException, InterruptedException {
         if (cache.isUsable()) {
             return;
         }
@@ -62,7 +62,9 @@ public final class AotCacheWriter {
         }
         try (FileChannel lockChannel =
                 FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            lockChannel.lock();
+            if ((waitsForLock ? lockChannel.lock() : lockChannel.tryLock()) == null) {
+                throw new CommandException("another process is creating a cache in directory=" + directory);
+            }
             if (!cache.isUsable()) {
                 writeCache(cache.file(), directory);
                 deleteOldestFiles(directory);

@@ -1,8 +1,10 @@
 package org.nauset.cli.observer;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import org.nauset.admin.UsageException;
 import org.nauset.cli.ConfigOption;
+import org.nauset.cli.validator.ImportArchiveCommand;
 import org.nauset.cli.validator.ValidatorCommand;
 import org.nauset.observer.ObserverConfig;
 import org.nauset.observer.ObserverProcess;
@@ -13,8 +15,22 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code nauset observer}. */
-@Command(name = "observer", description = "Runs a node that follows and serves the order without voting.")
+@Command(
+        name = "observer",
+        description = "Runs a node that follows and serves the order without voting.",
+        subcommands = ObserverCommand.ObserverImportCommand.class)
 public final class ObserverCommand {
+    /** It inherits the options and the help. */
+    @Command(name = "import-archive")
+    static final class ObserverImportCommand extends ImportArchiveCommand {
+        @Override
+        protected Target readTarget(Path configFile) {
+            ObserverConfig config = ObserverConfig.read(configFile);
+            return new Target(
+                    config.genesis(), config.storage(), config.createStoreSettings(), config.metricsListenAddress());
+        }
+    }
+
     private static final int MAX_TIMEOUT_SECONDS = 86_400;
 
     static final class TimeoutOption {

@@ -1,7 +1,9 @@
 package org.nauset.cli.validator;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -12,10 +14,14 @@ import org.nauset.cli.ConfigOption;
 import org.nauset.cli.StandardOutput;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.protocol.file.NetworkAddress;
+import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.history.ArchiveImport;
 import org.nauset.validator.config.ObjectStorages;
+import org.nauset.validator.config.StorageConfig;
 import org.nauset.validator.config.ValidatorConfig;
+import org.nauset.validator.monitoring.HealthProbe;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,14 +30,24 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import-archive",
         description = "Verifies the blocks of a copy, and adds those that the archive lacks.",
-        footer = "%nThe validator may be running. The command prints `added_block_count` and"
-                + " `rejected_block_count`, and fails unless the latter is 0. A log's last blocks are imported"
-                + " only once the archive has reached the end of their file.")
-final class ImportArchiveCommand implements Callable<Integer> {
+        footer =
+                "%nThe process may be running, and the command then waits until it serves the blocks. The command prints `added_block_count` and"
+                        + " `rejected_block_count`, and fails unless the latter is 0. A log's last blocks are imported"
+                        + " only once the archive has reached the end of their file.")
+public class ImportArchiveCommand implements Callable<Integer> {
+    /** The parts of a configuration that an import needs. */
+    public record Target(
+            Genesis genesis, StorageConfig storage, StoreSettings settings, NetworkAddress metricsAddress) {}
+
     record ResultLine(long addedBlockCount, long rejectedBlockCount) {}
 
     /** Each task holds one block. */
     private static final int PARALLELISM = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    /** Three of the intervals at which a process looks for added files. */
+    private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     @Mixin
     ConfigOption configOption = new ConfigOption();
@@ -44,11 +60,11 @@ final class ImportArchiveCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ValidatorConfig config = ValidatorConfig.read(configOption.getFile());
-        StoreSettings settings = ValidatorCommand.createArchiveSettings(config, configOption.getFile());
+        Target config = readTarget(configOption.getFile());
+        ValidatorCommand.checkArchive(config.storage(), configOption.getFile());
         ReceiptVerifier verifier = new ReceiptVerifier(config.genesis());
         ArchiveImport archiveImport = new ArchiveImport(
-                settings,
+                config.settings(),
                 ObjectStorages.openReader(config.genesis(), directories),
                 checkpoint -> verifier.verifyCheckpointAsync(checkpoint, Runnable::run)
                         .join());
@@ -63,6 +79,7 @@ final class ImportArchiveCommand implements Callable<Integer> {
                     rejectedHeights = rejectedHeights.unite(result.rejectedHeights());
                     progress.reportProgress(() -> "Added %s blocks.".formatted(addedBlockCount));
                 });
+        waitUntilIndexed(archiveImport, config.metricsAddress());
         StandardOutput.printLine(new ResultLine(addedBlockCount, rejectedHeights.countValues()));
         if (!rejectedHeights.isEmpty()) {
             throw new CommandException("the copy's blocks at heights=" + rejectedHeights + " are damaged or invalid");
@@ -74,6 +91,34 @@ final class ImportArchiveCommand implements Callable<Integer> {
                     + " Keep the copy, and repeat the command when it has");
         }
         return 0;
+    }
+
+    protected Target readTarget(Path configFile) {
+        ValidatorConfig config = ValidatorConfig.read(configFile);
+        return new Target(
+                config.genesis(),
+                config.storage(),
+                config.storage().createSettings(config.genesis(), config.validatorIndex()),
+                config.network().metricsListenAddress());
+    }
+
+    /** A stopped process finds the files at its start. */
+    private static void waitUntilIndexed(ArchiveImport archiveImport, NetworkAddress metricsAddress) {
+        int previousCount = Integer.MAX_VALUE;
+        long deadlineNanos = 0;
+        for (int count;
+                (count = archiveImport.countUnindexedFiles()) > 0
+                        && HealthProbe.requestHealth(metricsAddress, "/livez") != null;
+                previousCount = count) {
+            if (count < previousCount) {
+                deadlineNanos = System.nanoTime() + INDEX_TIMEOUT.toNanos();
+            } else if (System.nanoTime() - deadlineNanos >= 0) {
+                System.err.println("The process at metrics_listen_address=" + metricsAddress
+                        + " does not serve file_count=" + count + " of the imported files yet; see its log.");
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
     }
 
     private static ArchiveImport.FileResult importFile(ArchiveImport archiveImport, long number) {

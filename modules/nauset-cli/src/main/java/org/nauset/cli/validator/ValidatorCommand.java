@@ -103,12 +103,7 @@ public final class ValidatorCommand {
         System.err.println("Wrote " + outputFile + ". To use it, set tls_identity_file and restart the validator.");
     }
 
-    static StoreSettings createArchiveSettings(ValidatorConfig config, Path configFile) {
-        checkArchive(config.storage(), configFile);
-        return config.storage().createSettings(config.genesis(), config.validatorIndex());
-    }
-
-    private static void checkArchive(StorageConfig storage, Path configFile) {
+    static void checkArchive(StorageConfig storage, Path configFile) {
         if (storage.archiveDirectory() == null) {
             throw new CommandException(configFile + ": archive_directory is not set");
         }

@@ -2,6 +2,8 @@ package org.nauset.storage.history;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
@@ -15,6 +17,7 @@ import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.file.TreeListing;
+import org.nauset.storage.index.IndexTree;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
 import org.nauset.storage.offline.OfflineDirectory;
@@ -32,6 +35,9 @@ public final class ArchiveImport {
     private final int fileBlockCount;
     private final StoreFiles files;
     private final long lastArchivedNumber;
+
+    /** By the number of a replaced file, its blocks, until its index is seen to list them. */
+    private final Map<Long, Long> unindexedBlockCounts = new ConcurrentHashMap<>();
 
     /** @throws IOException if the archive has no marker, or belongs to another cluster */
     public ArchiveImport(StoreSettings settings, LogReader source, Predicate<Checkpoint> hasValidSignature)
@@ -60,6 +66,23 @@ public final class ArchiveImport {
     public FileResult importFile(long number) throws IOException {
         try (Closeable _ = files.getDisk().acquireFileLock(number)) {
             return mergeFile(number);
+        }
+    }
+
+    /** The replaced files that the archive's process has not indexed yet. Until then it may report their blocks as pruned. */
+    public int countUnindexedFiles() {
+        unindexedBlockCounts.entrySet().removeIf(file -> countIndexedBlocks(file.getKey()) >= file.getValue());
+        return unindexedBlockCounts.size();
+    }
+
+    private int countIndexedBlocks(long number) {
+        try {
+            return new IndexTree(files, number, number)
+                    .readTable(number)
+                    .blocks()
+                    .size();
+        } catch (DamageException missingIndex) {
+            return 0;
         }
     }
 
@@ -100,6 +123,7 @@ public final class ArchiveImport {
                             + " has changed during the import; repeat the command");
                 }
                 merged.commitFile();
+                unindexedBlockCounts.put(number, merged.getHeights().countValues());
             }
             return new FileResult(addedBlockCount, offeredHeights.subtract(merged.getHeights()));
         }

@@ -31,6 +31,14 @@ public record GenesisShareFiles(
         wrapPlaintextFile(wrapper, checkpointFile, CHECKPOINT_NAME);
     }
 
+    /** @throws ConfigException if a file that exists cannot be unwrapped */
+    void checkFiles(SecretWrapper wrapper) {
+        if (Files.exists(beaconFile) && Files.exists(checkpointFile)) {
+            wrapper.readKeyFile(beaconFile, BEACON_NAME);
+            wrapper.readKeyFile(checkpointFile, CHECKPOINT_NAME);
+        }
+    }
+
     /** True if neither share signs in epoch, and thus in no later one. */
     boolean areReplacedIn(Epoch epoch) {
         return owner != null

@@ -69,6 +69,31 @@ public final class WrappingSecretStore implements SecretStore {
         }
     }
 
+    /**
+     * Returns why a restart in epoch could not read a secret that this process holds in memory, or null. It calls the HSM, whose
+     * outage proves no loss. Thread-safe.
+     */
+    public @Nullable String findLostSecret(Epoch epoch) {
+        if (wrapper.uri() == null) {
+            return null;
+        }
+        try {
+            if (!genesisFiles.areReplacedIn(epoch)) {
+                genesisFiles.checkFiles(wrapper);
+            }
+            cache.forEach((name, secret) -> {
+                if (secret.plaintext() != null) {
+                    wrapper.unwrapSecret(directory.resolve(name), name, secret.content());
+                }
+            });
+            return null;
+        } catch (ConfigException exception) {
+            return "a restart would fail, so first restore the key or refresh the shares: " + exception.getMessage();
+        } catch (KeyUnavailableException outage) {
+            return null;
+        }
+    }
+
     /** Moves the replacement keys from before the validator had an HSM into it, so that none signs from memory. */
     void importReplacementKeys(KeyUri uri, SigningKey configuredKey) {
         for (String name : listSecretNames()) {

@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
@@ -295,6 +297,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (Lane.getForMessage(message.getMessage()) != link.lane) {
             throw new MalformedException("messageType=%s is not allowed on lane=%s"
                     .formatted(message.getMessage().getType(), link.lane));
+        }
+        if (message.getMessage() instanceof BlockRequest request) {
+            link.recordRequest(this, request.requestId());
+        } else if (message.getMessage() instanceof SnapshotRequest request) {
+            link.recordRequest(this, request.requestId());
         }
         link.inboxQueue.addMessage(message, frame.getLength());
         link.peerEpoch = Math.max(link.peerEpoch, message.getEpoch());

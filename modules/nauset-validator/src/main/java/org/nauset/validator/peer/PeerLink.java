@@ -49,6 +49,7 @@ final class PeerLink {
     final PeerStatistics statistics;
     final LongAdder receivedBytes = new LongAdder();
     final OpenRequests openRequests = new OpenRequests();
+    private final ReceivedRequests receivedRequests = new ReceivedRequests();
     /** The newest epoch whose parameters the limits cover. */
     volatile int limitsEpoch;
     /** The highest epoch that the peer's frames have claimed. */
@@ -133,6 +134,15 @@ final class PeerLink {
             dialPeer();
         }
         return true;
+    }
+
+    synchronized void recordRequest(PeerConnection source, long requestId) {
+        receivedRequests.addRequest(requestId, source == connection);
+    }
+
+    /** Like {@link #enqueueFrame}, but drops the reply to a request of an earlier connection. */
+    synchronized boolean enqueueReply(long requestId, SendBudget.SharedFrame frame) {
+        return !receivedRequests.isExpired(requestId) && enqueueFrame(frame);
     }
 
     /** Admits large frames for a while; otherwise every peer could claim one at any time. */
@@ -226,6 +236,9 @@ final class PeerLink {
             dialedConnection.closeConnection("the peer dialed first");
             dialedConnection = null;
         }
+        if (receivedRequests.expireRequests()) {
+            sendQueue.clearFrames();
+        }
         peerVersion = candidate.getPeerVersion();
         connection = candidate;
         certificate = candidateCertificate;
@@ -251,6 +264,7 @@ final class PeerLink {
             yieldDelayMillis = connector.yieldPolicy.get().computeDelayMillis(yieldDelayMillis, wasStable);
             yieldEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(drawDelayMillis(yieldDelayMillis));
             connection = null;
+            receivedRequests.expireRequests();
             setKeyRank(PeerEndpoint.UNTRUSTED_RANK);
             if (wasStable) {
                 backoffMillis = MIN_REDIAL_DELAY_MILLIS;

@@ -19,9 +19,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.PeerVersion;
+import org.nauset.consensus.message.SnapshotReply;
 import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.message.VerifiedMessage;
 import org.nauset.consensus.port.MemberNetwork;
@@ -352,7 +354,12 @@ public final class PeerTransport implements NodeTransport {
                 link.requestReadUpdate();
             }
         }
-        if (link.enqueueFrame(frame)) {
+        boolean isQueued = switch (message) {
+            case BlockReply reply -> link.enqueueReply(reply.requestId(), frame);
+            case SnapshotReply reply -> link.enqueueReply(reply.requestId(), frame);
+            default -> link.enqueueFrame(frame);
+        };
+        if (isQueued) {
             unflushedLinks.add(link);
         }
     }

@@ -1,9 +1,12 @@
 package org.nauset.validator.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.MaintenanceStatus;
+import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.grpc.ApiError;
 import org.nauset.validator.api.ServiceStatus;
 import org.nauset.validator.monitoring.MonitoringServer.Health;
@@ -15,10 +18,21 @@ final class HealthChecks {
 
     private static final Duration MAX_REPORTED_STATUS_AGE = Duration.ofMillis(MaintenanceStatus.MAX_AGE_MILLIS);
 
+    /** A hung HSM must not delay the other probes for long. */
+    private static final long SECRET_CHECK_TIMEOUT_MILLIS = 1000;
+
     private final Termination termination;
+    private final Function<Epoch, @Nullable String> lostSecretFinder;
+    private CompletableFuture<@Nullable String> secretCheck = CompletableFuture.completedFuture(null);
     private volatile @Nullable StatusPublisher publisher;
 
     HealthChecks(Termination termination) {
+        this(termination, _ -> null);
+    }
+
+    /** @param lostSecretFinder returns why the validator could not start again in an epoch, or null. It may block. */
+    HealthChecks(Termination termination, Function<Epoch, @Nullable String> lostSecretFinder) {
+        this.lostSecretFinder = lostSecretFinder;
         this.termination = termination;
     }
 
@@ -41,15 +55,31 @@ final class HealthChecks {
                     case "", "operation=wipe" ->
                         checkStatus(
                                 "safe to wipe",
-                                status -> status.core().maintenance().wipeObstacle());
+                                status -> addLostSecret(
+                                        status, status.core().maintenance().wipeObstacle()));
                     case "operation=restart" ->
                         checkStatus(
                                 "safe to restart",
-                                status -> status.core().maintenance().restartObstacle());
+                                status -> addLostSecret(
+                                        status, status.core().maintenance().restartObstacle()));
                     default -> null;
                 };
             default -> null;
         };
+    }
+
+    private synchronized @Nullable String addLostSecret(ServiceStatus status, @Nullable String obstacle) {
+        if (obstacle != null) {
+            return obstacle;
+        }
+        if (secretCheck.isDone()) {
+            secretCheck = CompletableFuture.<@Nullable String>supplyAsync(
+                    () -> lostSecretFinder.apply(status.epoch().epoch()), Thread::startVirtualThread);
+        }
+        return secretCheck
+                .copy()
+                .completeOnTimeout(null, SECRET_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private Health checkLiveness(Duration maxStatusAge) {

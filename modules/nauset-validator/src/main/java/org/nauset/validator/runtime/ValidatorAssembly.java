@@ -83,7 +83,7 @@ final class ValidatorAssembly {
     /** Returns once the log is replayed and all ports are open. */
     StatusPublisher startValidator(@Nullable SigningKey observerKey) {
         UpgradeCheck.checkProtocolVersion(config, readNewestCommittee());
-        HealthChecks health = new HealthChecks(termination);
+        HealthChecks health = new HealthChecks(termination, config.credentials().secretStore()::findLostSecret);
         node.startMonitoring(config.network().metricsListenAddress(), health::checkHealth);
         LogStore store = node.openStore(config.storage(), config.genesis(), config.validatorIndex());
         // The store's lock excludes another process.

@@ -125,6 +125,24 @@ class ValidatorSecretsTest {
         assertThat(secrets.findValidatorKey(publicKey)).isNull();
     }
 
+    @Test
+    void findsASecretThatOnlyTheRunningProcessCanStillRead() throws IOException {
+        ValidatorCredentials credentials = moveIntoHsm();
+        WrappingSecretStore store = credentials.secretStore();
+        Epoch laterEpoch = createEpoch(1, createNewKeys());
+        store.writeSecret("epoch-1-attempt-1-shares", encodeNewShares());
+        assertThat(store.findLostSecret(SampleChange.EPOCH)).isNull();
+
+        credentials.wrapper().destroyKey(GenesisShareFiles.BEACON_NAME);
+        assertThat(store.findLostSecret(SampleChange.EPOCH)).contains("beacon-share.key", "lacks the wrapping key");
+        assertThat(store.findLostSecret(laterEpoch)).isNull();
+
+        credentials.wrapper().destroyKey("epoch-1-attempt-1-shares");
+        assertThat(store.findLostSecret(laterEpoch)).contains("epoch-1-attempt-1-shares");
+        InMemoryHsm.getState(uri.token()).isOffline = true;
+        assertThat(store.findLostSecret(laterEpoch)).isNull();
+    }
+
     private ValidatorCredentials moveIntoHsm() throws IOException {
         new InMemoryHsm().importSigningKey(uri, SecretKeyFile.read(directory.resolve("keys/validator.key")));
         Files.writeString(configFile, "key_uri = \"" + uri + "\"\n", StandardOpenOption.APPEND);

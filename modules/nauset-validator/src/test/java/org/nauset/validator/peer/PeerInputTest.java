@@ -334,4 +334,24 @@ class PeerInputTest {
         assertThat((long) server.messages.size()).isLessThan(8000 + 6300 * elapsedSeconds + 7000);
         assertThat(server.transport.getStatistics(2).getThrottleCount()).isZero();
     }
+
+    @Test
+    void secondProcessWithAPeersKeyGetsNoReplyToTheFirstOnesRequest() throws Exception {
+        Node first = cluster.startNode(1, findFreeAddress(), cluster.addresses);
+        TransportCluster.waitUntilLinked(server, 0, first, 1);
+        first.sendMessage(0, new SnapshotRequest(7, 0));
+        server.waitForMessage(1, new SnapshotRequest(7, 0));
+        first.transport.close();
+        Node second = cluster.startNode(1, findFreeAddress(), cluster.addresses);
+        TransportCluster.waitUntilLinked(server, 0, second, 1);
+        second.sendMessage(0, new SnapshotRequest(8, 0));
+        server.waitForMessage(1, new SnapshotRequest(8, 0));
+
+        server.sendMessage(1, new SnapshotReply(7, null, Bytes.wrap(new byte[100_000])));
+        PeerMessage reply = new SnapshotReply(8, null, Bytes.EMPTY);
+        server.sendMessage(1, reply);
+
+        second.waitForMessage(0, reply);
+        assertThat(second.transport.getStatistics(0).getMalformedFrameCount()).isZero();
+    }
 }

@@ -75,7 +75,11 @@ public final class ExportCommand implements Runnable {
                     + " several of them.")
     List<Path> directories = new ArrayList<>();
 
-    @Option(names = "--from", paramLabel = "P", description = "The first position. Default: 0, or the first in DIR.")
+    @Option(
+            names = "--from",
+            paramLabel = "P",
+            description =
+                    "The first position. Default: 0, or the first that DIR should hold, so a trimmed archive needs it.")
     @Nullable
     Long fromPosition;
 

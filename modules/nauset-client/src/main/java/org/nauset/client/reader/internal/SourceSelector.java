@@ -100,6 +100,7 @@ final class SourceSelector {
 
     private long measuredBytes;
     private boolean hasPaused;
+    private @Nullable ReaderLink challenger;
     private long nextChallengeMillis = CHALLENGE_INTERVAL_MILLIS;
     private int supplierIndex = -1;
     private long raceCount;
@@ -332,6 +333,14 @@ final class SourceSelector {
                         .takeWhile(stream -> !stream.equals(leader))
                         .toList(),
                 nowMillis);
+        // All standbys but one may be liars, so a new one replaces a challenger that has lost.
+        rejectSources(
+                listSources().stream()
+                        .filter(stream ->
+                                stream.link.equals(challenger) && !stream.equals(leader) && !stream.link.isPreferred)
+                        .toList(),
+                nowMillis);
+        challenger = null;
         long endPosition = leader == null ? Long.MAX_VALUE : leader.endPosition;
         closeStreams(stream -> isSource(stream) && stream.endPosition <= endPosition && !stream.equals(leader));
     }
@@ -358,11 +367,12 @@ final class SourceSelector {
                 return;
             }
             // Liars can be the nearest validators, so later challengers are the newest standbys, which are random.
-            ReaderLink link = waveCount < 2
-                    ? candidates.get(0)
-                    : Collections.max(candidates, Comparator.comparingLong(candidate -> candidate.connectMillis));
-            openSource(link);
+            openSource(waveCount < 2 ? candidates.get(0) : selectNewestLink(candidates));
         }
+    }
+
+    private static ReaderLink selectNewestLink(List<ReaderLink> candidates) {
+        return Collections.max(candidates, Comparator.comparingLong(candidate -> candidate.connectMillis));
     }
 
     private void openSource(ReaderLink link) {
@@ -392,7 +402,8 @@ final class SourceSelector {
             raceCount++;
             stepStartMillis = nowMillis + CHALLENGE_MILLIS - STEP_MILLIS;
             listSources().forEach(EntryStream::startStep);
-            openSource(candidates.get(random.nextInt(candidates.size())));
+            challenger = selectNewestLink(candidates);
+            openSource(challenger);
         }
         nextChallengeMillis = nowMillis + CHALLENGE_INTERVAL_MILLIS + random.nextLong(CHALLENGE_INTERVAL_MILLIS);
         hasPaused = false;

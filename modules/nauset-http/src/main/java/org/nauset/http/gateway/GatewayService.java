@@ -1,6 +1,5 @@
 package org.nauset.http.gateway;
 
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +20,17 @@ public final class GatewayService implements HttpService {
 
     /** @param logsOutcomes whether each outcome and refusal gets a log line */
     public GatewayService(DurableGateway gateway, boolean logsOutcomes) {
-        this(gateway, logsOutcomes, Ints.saturatedCast(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE));
+        this(
+                gateway,
+                logsOutcomes,
+                new BodyBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE, System::nanoTime));
     }
 
-    /** @param maxBodyBytes of all open requests together */
-    GatewayService(DurableGateway gateway, boolean logsOutcomes, int maxBodyBytes) {
+    GatewayService(DurableGateway gateway, boolean logsOutcomes, BodyBudget bodyBudget) {
         this.gateway = gateway;
         instructionRoute = new Route(
                 InstructionResource.METHODS,
-                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null, maxBodyBytes));
+                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null, bodyBudget));
     }
 
     @Override

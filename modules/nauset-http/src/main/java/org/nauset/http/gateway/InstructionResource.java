@@ -58,10 +58,10 @@ final class InstructionResource implements HttpService.Resource {
     private final DurableGateway gateway;
     private final @Nullable OutcomeLog log;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
-    private final Semaphore freeBodyBytes;
+    private final BodyBudget bodyBudget;
 
-    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log, int maxBodyBytes) {
-        freeBodyBytes = new Semaphore(maxBodyBytes);
+    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log, BodyBudget bodyBudget) {
+        this.bodyBudget = bodyBudget;
         this.gateway = gateway;
         this.log = log;
     }
@@ -69,7 +69,7 @@ final class InstructionResource implements HttpService.Resource {
     @Override
     public CompletableFuture<HttpReply> answerRequest(Request request) {
         String key = decodeKey(request);
-        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits, freeBodyBytes);
+        RequestBody body = new RequestBody(request, gateway.getMaxPayloadBytes(), oversizedBodyPermits, bodyBudget);
         // The journal's thread completes the answer, and must not format or write responses.
         return body.readPayload()
                 .thenCompose(payload -> executeRequest(request, key, payload, body))

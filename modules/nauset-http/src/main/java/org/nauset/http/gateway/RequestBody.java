@@ -20,22 +20,23 @@ final class RequestBody implements AutoCloseable {
     private final Request request;
     private final int maxPayloadBytes;
     private final Semaphore oversizedBodyPermits;
-    private final Semaphore freeBytes;
-    private ByteWriter payload = new ByteWriter(0);
-    private int reservedBytes;
+    private final BodyBudget.Reservation reservation;
+    /** Another thread replaces it when it evicts this body, which is then refused. */
+    private volatile ByteWriter payload = new ByteWriter(0);
+
     private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
     private boolean hasPermit;
     private boolean isOversized;
 
     /**
      * @param oversizedBodyPermits a body above maxPayloadBytes holds one until it is closed
-     * @param freeBytes every body holds its size until it is closed and its submission has ended
+     * @param budget a complete body holds its size until it is closed and its submission has ended
      */
-    RequestBody(Request request, int maxPayloadBytes, Semaphore oversizedBodyPermits, Semaphore freeBytes) {
+    RequestBody(Request request, int maxPayloadBytes, Semaphore oversizedBodyPermits, BodyBudget budget) {
         this.request = request;
         this.maxPayloadBytes = maxPayloadBytes;
         this.oversizedBodyPermits = oversizedBodyPermits;
-        this.freeBytes = freeBytes;
+        reservation = budget.createReservation(() -> payload = new ByteWriter(0));
     }
 
     /** Throws an HttpRefusalException, or fails with one. */
@@ -48,6 +49,7 @@ final class RequestBody implements AutoCloseable {
         }
         return BodyReader.readBody(request, this::addChunk).handle((done, failure) -> {
             if (failure == null) {
+                reservation.endTransfer();
                 return payload.toBytes();
             } else if (failure instanceof HttpRefusalException refusal) {
                 throw refusal;
@@ -78,7 +80,7 @@ final class RequestBody implements AutoCloseable {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The request has already been answered.
     public void close() {
-        submission.whenComplete((_, _) -> freeBytes.release(reservedBytes));
+        submission.whenComplete((_, _) -> reservation.releaseBytes());
         if (hasPermit) {
             oversizedBodyPermits.release();
         }
@@ -100,21 +102,12 @@ final class RequestBody implements AutoCloseable {
             hasPermit = true;
             isOversized = true;
         }
-        // Reserving the whole length lets some of many concurrent bodies complete.
-        reserveBytes((int) Math.max(sizeBytes, request.getLength()));
+        int reservedBytes = (int) Math.max(sizeBytes, request.getLength());
+        reservation.reserveBytes((int) sizeBytes, reservedBytes);
+        if (sizeBytes == content.remaining()) {
+            payload = new ByteWriter(reservedBytes);
+        }
         payload.writeFixedBytes(Bytes.wrap(BufferUtil.toArray(content)));
-    }
-
-    private void reserveBytes(int sizeBytes) {
-        if (!freeBytes.tryAcquire(sizeBytes - reservedBytes)) {
-            throw new HttpRefusalException(
-                    HttpStatus.TOO_MANY_REQUESTS_429,
-                    "the bodies of other requests leave no memory for size_bytes=" + sizeBytes);
-        }
-        if (reservedBytes == 0) {
-            payload = new ByteWriter(sizeBytes);
-        }
-        reservedBytes = sizeBytes;
     }
 
     /** The server decodes nothing but chunks, so any other coding would be ordered as it is. */

@@ -12,10 +12,14 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.GatewaySettings;
@@ -35,6 +39,8 @@ class RequestBodyTest {
     @TempDir
     Path directory;
 
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final AtomicLong chunkCount = new AtomicLong();
     private FakeCluster cluster;
     private DurableGateway gateway;
     private HttpServer server;
@@ -52,7 +58,8 @@ class RequestBodyTest {
         tokens = BearerToken.readOrCreate(directory);
         token = Files.readString(directory.resolve("token")).strip();
         server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 64);
-        server.startServing(new ServiceHandler(new GatewayService(gateway, false, MAX_BODY_BYTES), tokens));
+        server.startServing(new ServiceHandler(
+                new GatewayService(gateway, false, new BodyBudget(MAX_BODY_BYTES, this::readNanoClock)), tokens));
         FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
     }
 
@@ -69,6 +76,7 @@ class RequestBodyTest {
         try (Socket waiting = beginRequest("PUT", "k0?wait_seconds=60", MAX_BODY_BYTES, "")) {
             waiting.getOutputStream().write(new byte[MAX_BODY_BYTES]);
             FakeCluster.waitUntil(() -> gateway.getStatus().pendingCount() == 1);
+            nowNanos.set(TimeUnit.HOURS.toNanos(1));
 
             assertThat(sendRequest("PUT", "k1?wait_seconds=0", "pay")).isEqualTo(429);
 
@@ -77,6 +85,23 @@ class RequestBodyTest {
         }
         assertThat(sendRequest("PUT", "k1?wait_seconds=60", "x".repeat(MAX_BODY_BYTES)))
                 .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000, false", "1, 1200, true", "99, 10000, false", "99, 11000, true"})
+    void slowBodyLosesItsMemoryToAnotherRequest(int sentBytes, long elapsedMillis, boolean isEvicted)
+            throws IOException {
+        try (Socket slow = beginRequest("PUT", "k0?wait_seconds=60", MAX_BODY_BYTES, "")) {
+            slow.getOutputStream().write(new byte[sentBytes]);
+            FakeCluster.waitUntil(() -> chunkCount.get() > 0);
+            nowNanos.set(TimeUnit.MILLISECONDS.toNanos(elapsedMillis));
+
+            assertThat(sendRequest("PUT", "k1?wait_seconds=60", "pay")).isEqualTo(isEvicted ? 200 : 429);
+
+            slow.getOutputStream().write(new byte[MAX_BODY_BYTES - sentBytes]);
+            assertThat(readStatusCode(openReader(slow))).isEqualTo(isEvicted ? 429 : 200);
+        }
+        assertThat(sendRequest("GET", "k0", "")).isEqualTo(isEvicted ? 404 : 200);
     }
 
     @Test
@@ -110,6 +135,12 @@ class RequestBodyTest {
                 assertThat(readStatusCode(openReader(query))).isEqualTo(401);
             }
         }
+    }
+
+    private long readNanoClock() {
+        long nanos = nowNanos.get();
+        chunkCount.incrementAndGet();
+        return nanos;
     }
 
     private void replaceToken() throws IOException {

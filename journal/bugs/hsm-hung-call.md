@@ -15,3 +15,14 @@ The idle sessions are discarded with it. No lock outlasts an abandoned thread: t
 **Cost.** A thread hand-off per HSM operation. An HSM that needs over 10 s for every signature counts as unavailable. A library that reconnects only in `C_Initialize`, and has a call that never returns, needs a restart of the process, which the warning says.
 
 **Test.** `Pkcs11HsmTest.callThatDoesNotReturnBlocksNoOtherCall`, and the gateway's readiness in `checks/security/hsm.py`.
+
+## Later: a hung C_Initialize kept its lock
+
+**Found by** a developer (a model), by reading. The claim above was wrong for the initialization lock: every later call waited for it, and timed out.
+
+**Fix.** That lock passes on like the login lock, as a `CallLock`. Beside an abandoned `C_Initialize`, `CKR_CRYPTOKI_ALREADY_INITIALIZED` counts as a failure, because the library may be half initialized.
+
+**Cost.** Two calls of `C_Initialize` can overlap, which a library need not tolerate. The alternative was a process that never signs again.
+
+**Tests.** The case `C_Initialize` of `callThatDoesNotReturnBlocksNoOtherCall` timed out without the fix. `libraryThatReconnectsOnlyInItsInitializationSignsBesideAHungCall` is an expected failure. A hung `C_Finalize` also needs a restart.
+A second copy of the library, by `dlmopen` or from a copied file, would have fresh state. It was not built, because vendors' libraries locate and verify their own files, and none was available for a test.

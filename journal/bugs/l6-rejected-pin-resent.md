@@ -13,3 +13,14 @@
 **Cost.** If the token's PIN is later set to the rejected one, the operator deletes the file that the error names. Without any writable directory, only a warning is possible.
 
 **Test.** `Pkcs11HsmTest.sendsNoRejectedPinAfterARestart` and `recordsARejectedPinInTheStateDirectory`.
+
+## Later: no writable directory
+
+**Fix.** If the token sets `CKF_USER_PIN_COUNT_LOW`, and no record could have been written, a PIN that this process has not used successfully is not sent. The token is then the durable record.
+Refusing every start without a writable directory was rejected, because it would stop working installations.
+
+**Cost.** In such an installation, another application's wrong PIN blocks a start until someone logs in or sets `STATE_DIRECTORY`. A token need not set the flag, and then the bug remains.
+
+**Test.** `sendsNoRejectedPinAfterARestartWithoutAWritableDirectory` failed without the fix.
+
+**A suspicion that was wrong.** The chart's `STATE_DIRECTORY`, `/var/lib/nauset/epochs`, was taken for the epoch key directory. It is that volume's root, and the key directory is its subdirectory `epochs`.

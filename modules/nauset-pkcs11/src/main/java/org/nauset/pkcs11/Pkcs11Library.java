@@ -16,9 +16,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.nauset.protocol.file.ConfigException;
@@ -81,11 +80,13 @@ final class Pkcs11Library {
     /** PKCS#11 forbids C_Finalize during any other call. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
-    private final Lock initializationLock = new ReentrantLock();
+    private final CallLock initializationLock = new CallLock();
+    /** The calls of C_Initialize that have not returned. All but one are abandoned. */
+    private final AtomicInteger initializationCount = new AtomicInteger();
 
     private volatile boolean isInitialized;
     /** False if the application uses the library too, and has initialized it. */
-    private boolean mayFinalize;
+    private volatile boolean mayFinalize;
 
     private long restartCount;
 
@@ -158,20 +159,25 @@ final class Pkcs11Library {
     }
 
     private void initializeLibrary() throws InterruptedException {
-        initializationLock.lockInterruptibly();
+        initializationLock.acquireLock();
+        initializationCount.incrementAndGet();
         try (Arena arena = Arena.ofConfined()) {
             if (isInitialized) {
                 return;
             }
             long code =
                     tryFunction(Function.C_Initialize, arena.allocateFrom(JAVA_LONG, 0, 0, 0, 0, CKF_OS_LOCKING_OK, 0));
-            if (code != 0 && code != Pkcs11Exception.ALREADY_INITIALIZED) {
+            // Beside an abandoned call, ALREADY_INITIALIZED may describe a library that is only half initialized.
+            if (code != 0 && (code != Pkcs11Exception.ALREADY_INITIALIZED || initializationCount.get() > 1)) {
                 throw new Pkcs11Exception(Function.C_Initialize, code);
             }
-            mayFinalize |= code == 0;
+            if (code == 0) {
+                mayFinalize = true;
+            }
             isInitialized = true;
         } finally {
-            initializationLock.unlock();
+            initializationCount.decrementAndGet();
+            initializationLock.releaseLock();
         }
     }
 

@@ -51,6 +51,15 @@ final class RejectedPinRecord {
         }
     }
 
+    /** Call if the token reports a rejection since its last login. Without a record, that may have been of the present PIN. */
+    void checkWritable() {
+        if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+            throw new Pkcs11Exception(
+                    "the token has rejected a PIN, and %s cannot be written; set STATE_DIRECTORY to a writable directory, or log in once with the HSM's own tool"
+                            .formatted(file));
+        }
+    }
+
     void recordRejection(String pin) {
         try {
             Files.deleteIfExists(file);
@@ -58,7 +67,7 @@ final class RejectedPinRecord {
         } catch (IOException | ConfigException exception) {
             unrecordedPin = pin;
             LOGGER.warn(
-                    "Each restart sends the rejected PIN again, which can lock the token; set STATE_DIRECTORY to a writable directory: {}",
+                    "Unless the token reports the rejection, each restart sends the PIN again, which can lock the token; set STATE_DIRECTORY to a writable directory: {}",
                     exception.getMessage());
         }
     }

@@ -21,45 +21,32 @@ final class SessionOpener {
     private static final int TOKEN_INFO_BYTES = 208;
     private static final int FLAGS_OFFSET = 96;
     private static final long CKF_TOKEN_INITIALIZED = 0x400;
+    private static final long CKF_USER_PIN_COUNT_LOW = 0x10000;
     private static final long CKF_USER_PIN_FINAL_TRY = 0x20000;
     private static final int MAX_PIN_FILE_BYTES = 1024;
-    private static final long ABANDONMENT_POLL_MILLIS = 100;
 
     private record Slot(long id, Map<String, String> attributes, long flags) {}
 
     private final Pkcs11Library library;
     private final KeyUri.Token token;
     private final RejectedPinRecord rejectedPin;
-    /** The thread that may log in. Another replaces it once its caller has abandoned it. */
-    private @Nullable Thread loginThread;
+    private final CallLock loginLock = new CallLock();
+    private volatile @Nullable String acceptedPin;
 
-    SessionOpener(Pkcs11Library library, KeyUri.Token token) {
+    /** @param stateDirectories see {@link RejectedPinRecord} */
+    SessionOpener(Pkcs11Library library, KeyUri.Token token, @Nullable String stateDirectories) {
         this.library = library;
         this.token = token;
-        rejectedPin = new RejectedPinRecord(token, System.getenv("STATE_DIRECTORY"));
+        rejectedPin = new RejectedPinRecord(token, stateDirectories);
     }
 
     /** One thread logs in at a time, so that concurrent calls do not each send a wrong PIN. */
     Session openSession() throws InterruptedException {
-        acquireLoginLock();
+        loginLock.acquireLock();
         try {
             return logIn();
         } finally {
-            releaseLoginLock();
-        }
-    }
-
-    private synchronized void acquireLoginLock() throws InterruptedException {
-        while (loginThread != null && !loginThread.isInterrupted()) {
-            wait(ABANDONMENT_POLL_MILLIS);
-        }
-        loginThread = Thread.currentThread();
-    }
-
-    private synchronized void releaseLoginLock() {
-        if (Thread.currentThread().equals(loginThread)) {
-            loginThread = null;
-            notifyAll();
+            loginLock.releaseLock();
         }
     }
 
@@ -71,6 +58,9 @@ final class SessionOpener {
         if ((slot.flags() & CKF_USER_PIN_FINAL_TRY) != 0) {
             throw new Pkcs11Exception("one more wrong PIN would lock the token; log in once with the HSM's own tool");
         }
+        if ((slot.flags() & CKF_USER_PIN_COUNT_LOW) != 0 && !pin.equals(acceptedPin)) {
+            rejectedPin.checkWritable();
+        }
         Session session = new Session(library, slot.id());
         if (Thread.currentThread().isInterrupted()) {
             session.closeSession();
@@ -78,6 +68,7 @@ final class SessionOpener {
         }
         long code = session.tryLogin(pin.getBytes(StandardCharsets.UTF_8));
         if (code == 0) {
+            acceptedPin = pin;
             return session;
         } else if (code == Pkcs11Exception.PIN_INCORRECT) {
             rejectedPin.recordRejection(pin);

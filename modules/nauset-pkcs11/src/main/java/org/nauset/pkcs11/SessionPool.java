@@ -47,7 +47,7 @@ final class SessionPool {
         this.token = token;
         this.callTimeout = callTimeout;
         library = Pkcs11Library.loadLibrary(token.moduleFile());
-        opener = new SessionOpener(library, token);
+        opener = new SessionOpener(library, token, System.getenv("STATE_DIRECTORY"));
     }
 
     static SessionPool getPool(KeyUri.Token token) {

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.KeyUnavailableException;
 import org.nauset.protocol.crypto.SigningKey;
@@ -166,6 +168,70 @@ class Pkcs11HsmTest {
     }
 
     @Test
+    void sendsNoRejectedPinAfterARestartWithoutAWritableDirectory() throws Throwable {
+        String stateDirectory = directory.resolve("missing").toString();
+        SessionOpener running = new SessionOpener(library, uri.token(), stateDirectory);
+        library.runInitialized(_ -> running.openSession());
+        library.finalizeLibrary();
+        writePin("wrong 7351");
+        AtomicInteger loginCount = new AtomicInteger();
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_Login, arguments -> {
+            loginCount.incrementAndGet();
+            return arguments;
+        })) {
+            for (int startIndex = 0; startIndex < 3; startIndex++) {
+                SessionOpener opener = new SessionOpener(library, uri.token(), stateDirectory);
+                assertThatThrownBy(() -> library.runInitialized(_ -> opener.openSession()))
+                        .hasMessageContaining(stateDirectory);
+            }
+            assertThat(loginCount).hasValue(1);
+        }
+
+        writePin(PIN);
+        assertThat(library.<Session>runInitialized(_ -> running.openSession())).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sendsNoRejectedPinToATokenThatHidesRejectionsWithoutAWritableDirectory() throws Throwable {
+        AtomicInteger loginCount = new AtomicInteger();
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_Login, _ -> {
+            loginCount.incrementAndGet();
+            throw new Pkcs11Exception(Pkcs11Library.Function.C_Login, Pkcs11Exception.PIN_INCORRECT);
+        })) {
+            for (int startIndex = 0; startIndex < 2; startIndex++) {
+                SessionOpener opener = new SessionOpener(
+                        library, uri.token(), directory.resolve("missing").toString());
+                assertThatThrownBy(() -> library.runInitialized(_ -> opener.openSession()));
+            }
+        }
+
+        assertThat(loginCount).hasValue(1);
+    }
+
+    /** PKCS#11 forbids C_Finalize during another call; see journal/bugs/hsm-hung-call.md. */
+    @Test
+    @ExpectedToFail(withExceptions = KeyUnavailableException.class)
+    void libraryThatReconnectsOnlyInItsInitializationSignsBesideAHungCall() throws Throwable {
+        SessionPool pool = new SessionPool(uri.token(), CALL_TIMEOUT);
+        pool.runOperation(session -> 1);
+        AtomicBoolean isConnected = new AtomicBoolean();
+
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_Initialize, arguments -> {
+            isConnected.set(true);
+            return arguments;
+        })) {
+            // This thread stands for the hung call.
+            library.runInitialized(_ -> pool.runOperation(session -> {
+                if (!isConnected.get()) {
+                    throw new Pkcs11Exception("the connection is lost");
+                }
+                return 1;
+            }));
+        }
+    }
+
+    @Test
     void recordsARejectedPinInTheStateDirectory(@TempDir Path stateDirectory) {
         new RejectedPinRecord(uri.token(), stateDirectory + ":other").recordRejection(PIN);
 
@@ -174,7 +240,7 @@ class Pkcs11HsmTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"C_SignInit", "C_Login", "C_GetSlotList"})
+    @EnumSource(names = {"C_SignInit", "C_Login", "C_GetSlotList", "C_Initialize"})
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void callThatDoesNotReturnBlocksNoOtherCall(Pkcs11Library.Function function) throws Throwable {
         byte[] expected = hsm.importSigningKey(uri, SEED).sign(MESSAGE);

@@ -8,6 +8,8 @@ So one short shortage at a cold start left the primary without credit for good, 
 
 **Wrong guess:** that the trials' penalties or the proof rule kept the gateways away.
 
-**Fix.** A link that was passed over only for its lack of credit gets an empty request, at most once a second and not under a suspected overload. That reserves nothing, and needs no change in validators.
+**Fix.** A primary or preferred link that was passed over only for its lack of credit gets an empty request, at most once a second and not under a suspected overload. That reserves nothing, and needs no change in validators.
+On 64 hosts, the p99 without faults fell from 886 to 494 ms, and the worst member's from 1,001 to 577.
+Asking every such link made `refusesNothingWhileSlowHostsDelayEveryRound` fail, with 4,770 ms against its 4,500. That test passes only on some seeds.
 
 **Tests.** `EndedShortageTest`, and "returns to its own validator after a shortage there" in `gateway-credit.test.ts`.

@@ -137,7 +137,7 @@ public final class ConfirmedParents implements ParentPolicy {
                 unit.unit().payload().getLength(), unit.envelopes().size(), unit.instructionCount());
         return limits.isSmall(cost)
                 || !hasFullWindow(peer)
-                || payloads.isExpected(unit.unit().getHeader(), StagedPayloads.computeStagedDigest(unit.unit()))
+                || payloads.isExpected(unit.unit().signedHeader(), StagedPayloads.computeStagedDigest(unit.unit()))
                 || windows.offerUnit(peer, unit.getReference().creator(), computeOverflow(unit.getReference(), cost));
     }
 
@@ -316,7 +316,7 @@ public final class ConfirmedParents implements ParentPolicy {
     /** A lagging validator admits many rounds at once, and its links come too late to matter. */
     private void paceIfUnenforced(UnitVote vote) {
         if (mode.isEnforced(vote.getReference())) {
-            if (vote.isUnenforced && !payloads.isExpected(vote.state.unit.getHeader(), vote.stagedDigest)) {
+            if (vote.isUnenforced && !payloads.isExpected(vote.state.unit.getSignedHeader(), vote.stagedDigest)) {
                 vote.queryNow(context.getNowMillis());
             }
             return;

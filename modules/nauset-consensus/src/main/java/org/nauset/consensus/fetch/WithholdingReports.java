@@ -11,10 +11,15 @@ import org.nauset.consensus.message.WithholdingReport;
  * would have to fetch from them within the round. See journal/withholding-reports.md.
  */
 public final class WithholdingReports {
+    /** A peer that is still in an earlier epoch drops a report. */
+    private static final long REPETITION_INTERVAL_MILLIS = 1000;
+
     private final CoreContext context;
     private final IntPredicate isWithholdingHere;
     /** By validator, its latest report. */
     private final BitSet[] reports;
+
+    private long repetitionMillis;
     /** By creator, the reports that name it. */
     private final int[] reportCounts;
 
@@ -49,12 +54,14 @@ public final class WithholdingReports {
     }
 
     /** Call when packets go to every peer anyway. */
-    public void sendReportIfChanged() {
+    public void sendReportIfDue() {
         BitSet creators = new BitSet();
         for (int creator = 0; creator < reports.length; creator++) {
             creators.set(creator, isWithholdingHere.test(creator));
         }
-        if (!creators.equals(reports[context.getOwnIndex()])) {
+        if (!creators.equals(reports[context.getOwnIndex()])
+                || (!creators.isEmpty() && context.getNowMillis() >= repetitionMillis)) {
+            repetitionMillis = context.getNowMillis() + REPETITION_INTERVAL_MILLIS;
             WithholdingReport report = new WithholdingReport(creators);
             handleReport(context.getOwnIndex(), report);
             context.ports().network().broadcast(report);

@@ -33,6 +33,10 @@ final class PayloadSlot {
     @Nullable
     UnitReference receivedUnit;
 
+    /** The first unit with the selected payload that was admitted before the confirmation. */
+    @Nullable
+    UnitReference earlyUnit;
+
     /** The first admitted unit that has used the confirmation. */
     @Nullable
     AdmittedUnit unit;

@@ -22,8 +22,8 @@ import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.envelope.Envelope;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.Unit;
-import org.nauset.protocol.unit.UnitHeader;
 import org.nauset.protocol.unit.UnitPayload;
 
 /** The core's entry point for staged payloads: it stores them, votes, fetches the withheld ones, and joins them with their units. */
@@ -235,9 +235,9 @@ public final class StagedPayloads {
                 : UnitPayload.computeDigest(UnitPayload.replaceClockLead(unit.payload(), 0));
     }
 
-    /** True if this validator has confirmed the payload of the unit of header, and no unit has used it. */
-    public boolean isExpected(UnitHeader header, Digest stagedDigest) {
-        return slots.findSlot(header, slot -> slot.unit == null && slot.votes.isSelected(stagedDigest)) != null;
+    /** True if this validator has confirmed the payload of the unit of header, and has admitted no other unit for that confirmation. */
+    public boolean isExpected(SignedHeader header, Digest stagedDigest) {
+        return findExpectingSlot(header, stagedDigest) != null;
     }
 
     /** Gives an unused confirmation to unit, if there is one. */
@@ -248,6 +248,10 @@ public final class StagedPayloads {
             slots.recordUse(slot, unit);
             fetcher.removeFetch(slot.createKey(stagedDigest), -1);
             return stagedDigest.equals(slot.checkedDigest) ? Confirmation.CHECKED : Confirmation.VALID;
+        }
+        PayloadSlot expecting = findExpectingSlot(unit.getSignedHeader(), stagedDigest);
+        if (expecting != null) {
+            expecting.earlyUnit = unit.getReference();
         }
         PayloadSlot holder = slots.findSlot(unit.getHeader(), candidate -> candidate.hasPayload(stagedDigest));
         if (holder != null) {
@@ -279,6 +283,14 @@ public final class StagedPayloads {
 
     public long getRequestCount() {
         return fetcher.getRequestCount();
+    }
+
+    private @Nullable PayloadSlot findExpectingSlot(SignedHeader header, Digest stagedDigest) {
+        return slots.findSlot(
+                header.getHeader(),
+                slot -> slot.unit == null
+                        && slot.votes.isSelected(stagedDigest)
+                        && (slot.earlyUnit == null || slot.earlyUnit.equals(header.getReference())));
     }
 
     private void markExpensive(int creator) {

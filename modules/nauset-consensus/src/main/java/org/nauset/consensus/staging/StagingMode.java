@@ -36,6 +36,9 @@ public final class StagingMode {
 
     private static final long REPETITION_ROUNDS = 1024;
 
+    /** A peer that is still in an earlier epoch drops a demand, and one that lags far shortens it. */
+    private static final long REPETITION_INTERVAL_MILLIS = 1000;
+
     /** About an hour. */
     private static final long MAX_DEMAND_ROUNDS = 65_536;
 
@@ -73,6 +76,7 @@ public final class StagingMode {
 
     private long endRound;
     private long sentEndRound;
+    private long repetitionMillis;
 
     /** How long that period lasts if this validator finds a cause of its own. */
     private long ownDemandRounds = MIN_OWN_DEMAND_ROUNDS;
@@ -165,8 +169,9 @@ public final class StagingMode {
         if (context.ports().parentOverride().demandsStaging()) {
             extendDemand(getReachedRound() + STEP_ROUNDS);
         }
-        if (endRound > sentEndRound) {
+        if (endRound > sentEndRound || (isActive() && context.getNowMillis() >= repetitionMillis)) {
             sentEndRound = endRound;
+            repetitionMillis = context.getNowMillis() + REPETITION_INTERVAL_MILLIS;
             context.outbox().broadcast(new StagingDemand(endRound));
         }
     }

@@ -85,6 +85,12 @@ public final class UnitPayload {
                 : timestampMillis + readClockLeadMillis(reader);
     }
 
+    /** Returns 0 for a payload without that field. */
+    public static long readClockLeadMillis(Bytes payload) {
+        ByteReader reader = new ByteReader(payload);
+        return WireFormat.readPrefix(reader) == WireFormat.V1 ? 0 : readClockLeadMillis(reader);
+    }
+
     /** Returns payload, which must be valid, not empty and in {@link WireFormat#V4}, with another lead of the clock. */
     public static Bytes replaceClockLead(Bytes payload, long clockLeadMillis) {
         ByteReader reader = new ByteReader(payload);

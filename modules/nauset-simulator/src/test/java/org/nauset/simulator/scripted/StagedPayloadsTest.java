@@ -1,6 +1,7 @@
 package org.nauset.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
 import org.nauset.consensus.message.StagedPayload;
@@ -164,6 +166,35 @@ class StagedPayloadsTest {
         liar.network.broadcast(new StagedUnit(List.of(), unit.unit(), key));
 
         assertThat(isOrdered(unit)).isTrue();
+    }
+
+    /** Every header without a lead would make its recipient hash that payload again, uncharged. */
+    @Test
+    void payloadWithAClockLeadIsMalformed() {
+        startWithLiar();
+        MessageVerifier verifier = new MessageVerifier(cluster.keys.clusterContext());
+        Bytes frame = new StagedPayload(3, 1, UnitPayload.replaceClockLead(createFullPayload(), 1)).encode();
+
+        assertThatThrownBy(() -> verifier.verifyFrame(frame)).hasMessageContaining("clockLeadMillis=1");
+    }
+
+    /** Only validator 0 sees a quorum of holders, so it confirms the payload, and nobody follows. */
+    @Test
+    void unconfirmedPayloadLetsOnlyOneUnitPassAFullWindow() {
+        startWithLiar();
+        Bytes payload = createFullPayload();
+        PayloadKey key = stagePayload(payload, List.of(0, 1));
+        liar.network.send(0, createVotes(key, PayloadVotes.HELD));
+        Set<Long> admittedRounds = new HashSet<>();
+
+        for (int count = 0; count < 12; count++) {
+            liar.network.send(0, new StagedUnit(List.of(), signUnit(payload).unit(), key));
+            cluster.runFor(60);
+            admittedRounds.add(cluster.getStatus(0).newestRounds().get(3));
+        }
+
+        // Three units of 0.9 of the limit fill the window.
+        assertThat(admittedRounds).hasSize(3);
     }
 
     @Test

@@ -183,6 +183,22 @@ class StagingDemandTest {
         assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(500);
     }
 
+    /** A validator drops the messages of its first connections while it is two epochs behind. */
+    @Test
+    void validatorThatHasDroppedTheDemandLearnsOfIt() {
+        startCluster(script -> script.byzantineIndexes = List.of(6));
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && delivery.message() instanceof StagingDemand);
+        cluster.getByzantinePeer(6).network.send(1, new StagingDemand(60_000));
+        cluster.runFor(500);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(1500);
+
+        cluster.runByteLoad(500, 1000, List.of(0));
+        cluster.runFor(500);
+
+        assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(500);
+    }
+
     private UnitMessage signLargeUnit(ByzantinePeer liar) {
         String[] payloads = Collections.nCopies(10, "x".repeat(1000)).toArray(String[]::new);
         UnitMessage unit = liar.signUnit(

@@ -120,7 +120,9 @@ final class CreditRequester {
         }
         if (waitedMillis < 0 || candidates.isEmpty()) {
             if (!suspectsOverload(nowMillis)) {
-                candidates.forEach(link -> link.credit.refreshCredit(link.getLastSendMillis(), nowMillis));
+                candidates.stream()
+                        .filter(link -> link.equals(primary) || link.isPreferred())
+                        .forEach(link -> link.credit.refreshCredit(link.getLastSendMillis(), nowMillis));
             }
             return Long.MAX_VALUE;
         }

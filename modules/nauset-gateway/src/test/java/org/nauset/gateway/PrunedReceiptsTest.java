@@ -5,8 +5,10 @@ import static org.nauset.client.fake.FakeCluster.waitUntil;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.gateway.Outcome;
@@ -14,11 +16,9 @@ import org.nauset.gateway.internal.store.TestDatabases;
 import org.nauset.protocol.grpc.ErrorCode;
 
 /** The validators have pruned receipts that the journal lacks. */
+@ParameterizedClass
+@EnumSource(TestDatabases.Product.class)
 class PrunedReceiptsTest extends GatewayFixture {
-    PrunedReceiptsTest() {
-        product = TestDatabases.Product.SQLITE;
-    }
-
     @Test
     void prunedReceiptCostsOnlyItsOwnKey() throws Exception {
         DurableGateway first = openActiveGateway("a");

@@ -56,6 +56,18 @@ class FullClusterRefusalTest {
         assertThat(gateway.getStatistics().inFlightCount()).isLessThanOrEqualTo(3 * 1400);
     }
 
+    /** One gateway of GatewayLoadTest's overload, without that test's max_in_flight_instructions. */
+    @Test
+    void refusesTheExcessOfALightGatewayThatHasJustStarted() {
+        ports.setCapacity(30);
+        submitLoad(10, 1000);
+
+        submitLoad(90, 30_000);
+
+        assertThat(gateway.getStatistics().refusedCount()).isPositive();
+        assertThat(gateway.getStatistics().inFlightCount()).isLessThanOrEqualTo(200);
+    }
+
     private void submitLoad(int ratePerSecond, int durationMillis) {
         for (int step = 0; step < durationMillis / STEP_MILLIS; step++) {
             for (int count = 0; count < ratePerSecond * STEP_MILLIS / 1000; count++) {

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
@@ -178,6 +180,17 @@ class ForwardingTest {
         ScriptedCluster cluster =
                 createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, FaultAction.ABUSE_FORWARDING));
 
+        runLoad(cluster, 8000, List.of(0), /* isMeasured= */ true);
+
+        assertLatency(cluster, 3000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ABUSE_FORWARDING", "WITHHOLD"})
+    void lyingProxiesKeepThePromise(FaultAction action) {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, action));
+
+        runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
         runLoad(cluster, 8000, List.of(0), /* isMeasured= */ true);
 
         assertLatency(cluster, 3000);

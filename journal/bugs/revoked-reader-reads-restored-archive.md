@@ -14,3 +14,8 @@ lost those too, but not its archive, takes a removed member for a current one un
 **Tests.** `SyncCallTest.servesNoArchivedBlockAboveTheCertifiedHeight`, `HistoryServiceTest.findsNoTimeInArchivedBlocksAboveTheCertifiedHeight` and `refusesAReaderThatIsRevokedDuringItsQuery`.
 
 **Cost.** Observers get those blocks only once that validator has caught up.
+
+## Later: peers too
+
+A validator now serves no peer a block above its own certified height. It has crossed every boundary below that height, so it knows who may read those blocks. `BackfillTest.servesNoArchivedBlockAboveItsCertifiedHeight`
+failed without the fix. **Cost:** a restored validator's archive helps its peers only once that validator has caught up.

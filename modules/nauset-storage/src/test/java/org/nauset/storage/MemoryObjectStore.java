@@ -50,6 +50,9 @@ final class MemoryObjectStore implements ObjectStore {
     /** An upload to a key with this suffix fails. */
     String refusedSuffix;
 
+    /** Runs after the names of a subdirectory are collected, and before they are returned. */
+    Runnable listingHandler = () -> {};
+
     int readCount;
     int putCount;
 
@@ -114,11 +117,15 @@ final class MemoryObjectStore implements ObjectStore {
     @Override
     public List<String> listNames(String prefix) throws IOException {
         checkPresence();
-        return objects.keySet().stream()
+        List<String> names = objects.keySet().stream()
                 .filter(key -> fault != Fault.EMPTY && key.startsWith(prefix))
                 .map(key -> key.substring(prefix.length()).replaceAll("/.*", ""))
                 .distinct()
                 .toList();
+        if (prefix.endsWith("/00000000/")) {
+            listingHandler.run();
+        }
+        return names;
     }
 
     private void checkPresence() throws IOException {

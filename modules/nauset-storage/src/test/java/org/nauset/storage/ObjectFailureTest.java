@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,6 +54,50 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         fixture.advanceTime(200);
 
         assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(firstLocalHeight, 305));
+    }
+
+    @Test
+    void transfersContinueDuringASlowListing() {
+        releaseHistory();
+        long releasedCount = getObjectStatus().releasedFileCount();
+        AtomicLong lagFileCount = new AtomicLong(-1);
+        objectStore.listingHandler = () -> {
+            objectStore.listingHandler = () -> {};
+            fixture.runRounds(306, 405);
+            fixture.advanceTime(4 * PROBE_MILLIS);
+            lagFileCount.set(getObjectStatus().lagFileCount());
+        };
+        heldListings = new ArrayList<>();
+        fixture.advanceTime(PROBE_MILLIS);
+
+        heldListings.forEach(Runnable::run);
+        fixture.advanceTime(200);
+
+        assertThat(lagFileCount).hasValue(0);
+        assertThat(getObjectStatus().releasedFileCount()).isGreaterThan(releasedCount + 5);
+        assertThat(getObjectStatus().problem()).isNull();
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 405));
+    }
+
+    @Test
+    void claimsNoDamagedObjectAfterARestart() {
+        releaseHistory();
+        Map<String, byte[]> originals = new TreeMap<>(objectStore.objects);
+        objectStore.objects.compute(
+                objectStore.findKey(5, ".blocks"), (_, content) -> Arrays.copyOf(content, content.length / 2));
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertThat(fixture.getArchive().getStoredHeights().contains(55)).isFalse();
+
+        fixture.restartStore();
+        for (int stepCount = 0; stepCount < 20; stepCount++) {
+            fixture.advanceTime(100);
+            assertThat(fixture.getArchive().getStoredHeights().contains(55)).isFalse();
+        }
+
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(50, 59));
+        assertRebuilt(originals);
+        assertThat(archiveDisk.directory.resolve("00000000/000000000005.damaged"))
+                .doesNotExist();
     }
 
     @Test

@@ -15,6 +15,9 @@ abstract class ObjectStorageTestBase extends StoreTestBase {
     /** While it is set, the transfer executor hangs and only queues its tasks. */
     List<Runnable> heldTransfers;
 
+    /** While it is set, the listing executor hangs and only queues its tasks. */
+    List<Runnable> heldListings;
+
     long forgedHeight;
 
     final void assertReadableOffline(LogReader reader, long lastHeight) {
@@ -51,6 +54,13 @@ abstract class ObjectStorageTestBase extends StoreTestBase {
                 task -> {
                     if (heldTransfers != null) {
                         heldTransfers.add(task);
+                    } else {
+                        task.run();
+                    }
+                },
+                task -> {
+                    if (heldListings != null) {
+                        heldListings.add(task);
                     } else {
                         task.run();
                     }

@@ -160,7 +160,9 @@ public final class EpochRunner {
             case EpochProofReply reply -> proofExchange.handleReply(memberIndex, reply);
             case ResharingMessage message -> current.driver.handleMessage(memberIndex, message);
             case BlockRequest request
-            when !current.servesMember(memberIndex) -> followers.handleBlockRequest(memberIndex, request);
+            when !current.servesMember(memberIndex) ->
+                followers.handleBlockRequest(
+                        memberIndex, request, current.core.getChain().getCertifiedHeight());
             case SnapshotRequest request
             when !current.servesMember(memberIndex) -> followers.handleSnapshotRequest(memberIndex, request);
             case PeerMessage message

@@ -36,10 +36,11 @@ final class FollowerService {
         this.ports = ports;
     }
 
-    void handleBlockRequest(int memberIndex, BlockRequest request) {
+    /** An archive can hold blocks above certifiedHeight, one of which may have removed the member. */
+    void handleBlockRequest(int memberIndex, BlockRequest request, long certifiedHeight) {
         long lastHeight = directory.getLastReadableHeight(memberIndex);
         if (lastHeight > 0 && !directory.isMuted(memberIndex)) {
-            getServer().handleBlockRequest(memberIndex, request.limitHeight(lastHeight));
+            getServer().handleBlockRequest(memberIndex, request.limitHeight(Math.min(lastHeight, certifiedHeight)));
         }
     }
 

@@ -20,18 +20,22 @@ import javax.net.ssl.X509TrustManager;
 import org.eclipse.jetty.io.EndPoint.SslSessionData;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.file.ConfigException;
-import org.nauset.protocol.file.TextFiles;
 
 /** The issuers of the callers' certificates and their revocation lists, which follow their PEM file. Thread-safe, except for reloading. */
 final class ClientAuthorities implements X509TrustManager {
-    private static final int MAX_FILE_BYTES = 1 << 20;
+    /** About 230,000 revoked certificates. */
+    private static final int MAX_FILE_BYTES = 16 << 20;
+
     private static final String VERIFIER_KEY = "nauset.verifier";
 
     private static final Pattern REVOCATION_LIST =
             Pattern.compile("(?s)-----BEGIN X509 CRL-----.*?-----END X509 CRL-----");
 
-    /** The operator vouches for the file, so a list counts whatever its signature and its dates. Equality is identity. */
+    /** The operator vouches for the file, so a list counts whatever its signature and its dates. */
     private static final class Verifier {
+        /** Sessions hold this, so that they retain no replaced lists. */
+        final Object identity = new Object();
+
         final X509TrustManager issuers;
         final List<CRL> revocationLists;
 
@@ -54,9 +58,10 @@ final class ClientAuthorities implements X509TrustManager {
     private final ReloadedValue<Verifier> verifier;
 
     ClientAuthorities(Path file, Instant now) {
+        CachedTextFile text = new CachedTextFile(file, MAX_FILE_BYTES);
         verifier = new ReloadedValue<>(
                 "tls_client_ca",
-                () -> List.of(TextFiles.readText(file, MAX_FILE_BYTES)),
+                () -> List.of(text.readText()),
                 (texts, _) -> parseAuthorities(file, texts.getFirst()),
                 now);
     }
@@ -76,9 +81,9 @@ final class ClientAuthorities implements X509TrustManager {
             chain[0].checkValidity();
             SSLSession session = tls.sslSession();
             Verifier current = verifier.getValue();
-            if (!current.equals(session.getValue(VERIFIER_KEY))) {
+            if (!current.identity.equals(session.getValue(VERIFIER_KEY))) {
                 current.checkChain(chain, chain[0].getPublicKey().getAlgorithm());
-                session.putValue(VERIFIER_KEY, current);
+                session.putValue(VERIFIER_KEY, current.identity);
             }
             return null;
         } catch (CertificateException exception) {

@@ -82,7 +82,7 @@ public final class SimulatedBucket implements ObjectStore {
 
     /** The agreed chain has no invalid signature. */
     ObjectStorage createStorage(Executor transferExecutor) {
-        return new ObjectStorage(this, _ -> true, transferExecutor, Runnable::run);
+        return new ObjectStorage(this, _ -> true, transferExecutor, transferExecutor, Runnable::run);
     }
 
     /** Audits each object by itself, because a damaged one fails an audit of the whole bucket, and hides those with fewer blocks. */

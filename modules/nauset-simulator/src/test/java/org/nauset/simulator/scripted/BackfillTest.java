@@ -50,6 +50,29 @@ class BackfillTest {
                 .isGreaterThan(700);
     }
 
+    /** It has not seen those blocks remove a member, so it cannot know who may read them. */
+    @Test
+    void servesNoArchivedBlockAboveItsCertifiedHeight() {
+        ScriptedCluster cluster = createCluster(
+                settings -> settings.withRetention(4 * SEGMENT_BYTES, new SimulatedDisk()), UnaryOperator.identity());
+        cluster.waitForHeight(300);
+        List<BlockReply> replies = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof BlockReply reply && reply.requestId() == -1) {
+                replies.add(reply);
+            }
+        });
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0 && !(delivery.message() instanceof BlockRequest));
+        cluster.replaceDisk(0);
+        cluster.runFor(2000);
+        assertThat(cluster.getProcess(0).getArchive().readBlock(50)).isNotNull();
+
+        cluster.simulation.getNetwork().createPort(1).send(0, new BlockRequest(-1, 50, 0, 1));
+        cluster.runFor(500);
+
+        assertThat(replies).singleElement().matches(reply -> reply.parts().isEmpty());
+    }
+
     @Test
     void newDiskReceivesOnlyTheNewestHistoryThatFitsItsLimit() {
         ScriptedCluster cluster =

@@ -13,6 +13,8 @@ public enum FileKind {
     IMPORTED_BLOCKS(".imported"),
     /** Stands for a block file that has moved to the object store. */
     RELEASE_RECORD(".released"),
+    /** The object of this block file has failed a check, and has not been read back since. */
+    DAMAGE_MARK(".damaged"),
     /** Its number was the certified height when the block file of that height was published unfinished. */
     END_MARK(".end"),
     INDEX(".index"),

@@ -315,7 +315,7 @@ public final class StoreFiles {
             case SUMMARY ->
                 formatSubdirectory(
                         dataKind, FileGroup.decodeSummaryNumber(number).getLastNumber());
-            case SEGMENT, BLOCKS, RELEASE_RECORD, INDEX ->
+            case SEGMENT, BLOCKS, RELEASE_RECORD, DAMAGE_MARK, INDEX ->
                 number < firstNestedNumber
                         ? Disk.ROOT
                         : FileListing.formatSubdirectory(number / FileListing.NUMBERS_PER_SUBDIRECTORY);

@@ -3,6 +3,9 @@ package org.nauset.storage.history;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.file.FileKind;
@@ -16,13 +19,16 @@ import org.nauset.storage.object.PartialObject;
 
 /**
  * Finds out whether the object store works, and what it lists. Every subdirectory is listed after a start, and then one in turn with
- * each probe, so the requests do not grow with the history. Belongs to the transfer executor.
+ * each probe, so the requests do not grow with the history. Belongs to the transfer executor, which never waits for a subdirectory's listing.
  */
 final class BucketProbe {
     private static final long INTERVAL_MILLIS = 10_000;
 
+    private record Listing(long subdirectory, Future<List<String>> fileNames) {}
+
     private final HistoryContext context;
     private final ObjectStore store;
+    private final Executor listingExecutor;
     private final CircuitBreaker breaker;
     private final StoreFiles localFiles;
     private final ObjectInventory inventory;
@@ -34,7 +40,9 @@ final class BucketProbe {
     private LongRanges failedSubdirectories = LongRanges.EMPTY;
     private LongRanges failedNumbers = LongRanges.EMPTY;
     private long relistedSubdirectory = LongRanges.NONE;
+    private @Nullable Listing runningListing;
     private long probeMillis = Long.MIN_VALUE;
+    private boolean isRelistingDue;
     private boolean hasReadOutage;
     private volatile boolean hasVerifiedReads;
     private volatile @Nullable String listingFailure;
@@ -42,11 +50,13 @@ final class BucketProbe {
     BucketProbe(
             HistoryContext context,
             ObjectStore store,
+            Executor listingExecutor,
             CircuitBreaker breaker,
             StoreFiles localFiles,
             ObjectInventory inventory) {
         this.context = context;
         this.store = store;
+        this.listingExecutor = listingExecutor;
         this.breaker = breaker;
         this.localFiles = localFiles;
         this.inventory = inventory;
@@ -82,18 +92,25 @@ final class BucketProbe {
             probeStore();
             breaker.clearFailedRanges();
             probeMillis = context.nowMillis + INTERVAL_MILLIS;
+            isRelistingDue = true;
+        }
+        if (runningListing == null && isRelistingDue) {
+            isRelistingDue = false;
             relistedSubdirectory =
                     Math.max(subdirectories.findNext(relistedSubdirectory + 1), subdirectories.getFirst());
             dueSubdirectories = subdirectories.subtract(
                     listedSubdirectories.subtract(failedSubdirectories).subtract(LongRanges.of(relistedSubdirectory)));
         }
-        if (!dueSubdirectories.isEmpty()) {
-            listSubdirectory(dueSubdirectories.getLast());
+        if (runningListing == null && !dueSubdirectories.isEmpty()) {
+            startListing(dueSubdirectories.getLast());
+        }
+        if (runningListing != null && runningListing.fileNames().isDone()) {
+            finishListing(runningListing);
         }
         if (!hasVerifiedReads && !hasReadOutage && !getIntactNumbers().isEmpty()) {
             probeStore();
         }
-        return !dueSubdirectories.isEmpty();
+        return runningListing == null && !dueSubdirectories.isEmpty();
     }
 
     /**
@@ -112,8 +129,7 @@ final class BucketProbe {
         }
         listedSubdirectories = listedSubdirectories.intersect(subdirectories);
         dueSubdirectories = dueSubdirectories.unite(subdirectories.subtract(previousSubdirectories));
-        inventory.recordListing(
-                inventory.findUsedSubdirectories().subtract(subdirectories), LongRanges.EMPTY, List.of());
+        inventory.recordMissingSubdirectories(inventory.findUsedSubdirectories().subtract(subdirectories));
         IOException outage = probeReads();
         hasReadOutage = outage != null;
         breaker.setOutage(outage);
@@ -163,29 +179,39 @@ final class BucketProbe {
         return names.formatKey(localFiles.formatPath(kind, number));
     }
 
-    private void listSubdirectory(long subdirectory) throws IOException {
+    private void startListing(long subdirectory) throws IOException {
+        dueSubdirectories = dueSubdirectories.subtract(LongRanges.of(subdirectory));
+        inventory.beginListing(subdirectory);
+        FutureTask<List<String>> task =
+                new FutureTask<>(() -> names.listFiles(store, FileListing.formatSubdirectory(subdirectory)));
+        listingExecutor.execute(task);
+        runningListing = new Listing(subdirectory, task);
+    }
+
+    private void finishListing(Listing listing) throws IOException {
+        runningListing = null;
+        long subdirectory = listing.subdirectory();
         LongRanges listed = LongRanges.of(subdirectory);
-        dueSubdirectories = dueSubdirectories.subtract(listed);
-        inventory.refreshSubdirectory(subdirectory);
-        List<String> fileNames;
-        try {
-            fileNames = names.listFiles(store, FileListing.formatSubdirectory(subdirectory));
-        } catch (IOException exception) {
+        if (!subdirectories.contains(subdirectory)) {
+            // A probe has found it missing since.
+            return;
+        }
+        if (listing.fileNames().state() == Future.State.FAILED) {
             if (failedSubdirectories.isEmpty()) {
-                listingFailure = "cannot list subdirectory=" + subdirectory + ": " + exception.getMessage();
+                listingFailure = "cannot list subdirectory=" + subdirectory + ": "
+                        + listing.fileNames().exceptionNow().getMessage();
             }
             failedSubdirectories = failedSubdirectories.unite(listed);
             probeStore();
             return;
         }
-        LongRanges ownNumbers = ObjectInventory.expandSubdirectories(listed);
-        inventory.recordListing(
-                listed,
-                FileListing.parseNames(fileNames).getNumbers(FileKind.BLOCKS).intersect(ownNumbers),
+        List<String> fileNames = listing.fileNames().resultNow();
+        inventory.finishListing(
+                subdirectory,
+                FileListing.parseNames(fileNames).getNumbers(FileKind.BLOCKS),
                 fileNames.stream()
                         .map(PartialObject::parseName)
                         .filter(Objects::nonNull)
-                        .filter(object -> ownNumbers.contains(object.number()))
                         .toList());
         listedSubdirectories = listedSubdirectories.unite(listed);
         failedSubdirectories = failedSubdirectories.subtract(listed).intersect(subdirectories);

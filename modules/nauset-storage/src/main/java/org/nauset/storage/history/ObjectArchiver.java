@@ -92,7 +92,7 @@ final class ObjectArchiver {
         this.sourceSupplier = sourceSupplier;
         store = new MeteredStore(storage.store());
         breaker = new CircuitBreaker(store, new ObjectNames(context.settings.genesis()));
-        probe = new BucketProbe(context, store, breaker, localFiles, inventory);
+        probe = new BucketProbe(context, store, storage.listingExecutor(), breaker, localFiles, inventory);
         transfers = new ObjectTransfers(
                 context.settings, storage, new ConfirmingStore(store, probe::listReferenceKeys), localFiles);
         scrubber = new ObjectScrubber(context, inventory, transfers, probe, breaker, integrity);

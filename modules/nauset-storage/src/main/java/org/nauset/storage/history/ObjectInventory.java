@@ -32,6 +32,12 @@ final class ObjectInventory {
     /** The files whose object is missing, damaged or unreadable, and has not been read back since. */
     private volatile LongRanges damagedNumbers = LongRanges.EMPTY;
 
+    /** The damaged files that have a mark in the directory. No listing clears their damage. */
+    private LongRanges markedNumbers = LongRanges.EMPTY;
+
+    /** The files that were uploaded or read since the running listing began, which may omit them. */
+    private LongRanges recentNumbers = LongRanges.EMPTY;
+
     ObjectInventory(StoreFiles localFiles, int fileBlockCount) {
         this.localFiles = localFiles;
         this.fileBlockCount = fileBlockCount;
@@ -103,6 +109,7 @@ final class ObjectInventory {
      */
     synchronized void loadDirectory(boolean expectsRecords) throws IOException {
         releasedNumbers = LongRanges.EMPTY;
+        markedNumbers = LongRanges.EMPTY;
         hasReleaseRecords = false;
         int listedCount = 0;
         for (long subdirectory : FileListing.listRoot(localFiles.getDisk()).subdirectories()) {
@@ -120,6 +127,27 @@ final class ObjectInventory {
         releasedNumbers = releasedNumbers
                 .subtract(expandSubdirectories(LongRanges.of(subdirectory)))
                 .unite(recordNumbers.subtract(listing.getNumbers(FileKind.BLOCKS)));
+        markedNumbers = markedNumbers.unite(listing.getNumbers(FileKind.DAMAGE_MARK));
+        damagedNumbers = damagedNumbers.unite(markedNumbers);
+    }
+
+    /** Call before each listing of the bucket's subdirectory. */
+    synchronized void beginListing(long subdirectory) throws IOException {
+        refreshSubdirectory(subdirectory);
+        recentNumbers = LongRanges.EMPTY;
+    }
+
+    /** Records the listing that {@link #beginListing} has announced. */
+    synchronized void finishListing(
+            long subdirectory, LongRanges listedNumbers, List<PartialObject> listedPartialObjects) {
+        recordListing(
+                expandSubdirectories(LongRanges.of(subdirectory)).subtract(recentNumbers),
+                listedNumbers,
+                listedPartialObjects);
+    }
+
+    synchronized void recordMissingSubdirectories(LongRanges subdirectories) {
+        recordListing(expandSubdirectories(subdirectories), LongRanges.EMPTY, List.of());
     }
 
     /** Returns true if the file is released. Call it also after each publication and release. */
@@ -132,18 +160,20 @@ final class ObjectInventory {
         return isReleased;
     }
 
-    /** Replaces what is known of these subdirectories of the bucket. An object that reappears counts as intact until it is read. */
-    synchronized void recordListing(
-            LongRanges subdirectories, LongRanges listedNumbers, List<PartialObject> listedPartialObjects) {
-        LongRanges numbers = expandSubdirectories(subdirectories);
+    /** Replaces what is known of the objects of numbers. One that reappears counts as intact until it is read. */
+    private void recordListing(
+            LongRanges numbers, LongRanges allListedNumbers, List<PartialObject> listedPartialObjects) {
+        LongRanges listedNumbers = allListedNumbers.intersect(numbers);
         LongRanges missingNumbers =
                 releasedNumbers.unite(objectNumbers).intersect(numbers).subtract(listedNumbers);
-        damagedNumbers =
-                damagedNumbers.subtract(listedNumbers.subtract(objectNumbers)).unite(missingNumbers);
+        damagedNumbers = damagedNumbers
+                .subtract(listedNumbers.subtract(objectNumbers))
+                .unite(missingNumbers)
+                .unite(markedNumbers);
         objectNumbers = objectNumbers.subtract(numbers).unite(listedNumbers);
         partialObjects = Stream.concat(
                         partialObjects.stream().filter(object -> !numbers.contains(object.number())),
-                        listedPartialObjects.stream())
+                        listedPartialObjects.stream().filter(object -> numbers.contains(object.number())))
                 .toList();
     }
 
@@ -155,7 +185,7 @@ final class ObjectInventory {
     }
 
     /** @param heights those of the file whose object was uploaded or read */
-    synchronized void markIntact(LongRanges heights) {
+    synchronized void markIntact(LongRanges heights) throws IOException {
         PartialObject object = PartialObject.create(heights, fileBlockCount);
         if (heights.equals(localFiles.getFileHeights(object.number()))) {
             objectNumbers = objectNumbers.unite(LongRanges.of(object.number()));
@@ -163,11 +193,19 @@ final class ObjectInventory {
             partialObjects =
                     Stream.concat(partialObjects.stream(), Stream.of(object)).toList();
         }
+        recentNumbers = recentNumbers.unite(LongRanges.of(object.number()));
+        if (markedNumbers.contains(object.number())) {
+            localFiles.deleteFileDurably(FileKind.DAMAGE_MARK, object.number());
+            markedNumbers = markedNumbers.subtract(LongRanges.of(object.number()));
+        }
         damagedNumbers = damagedNumbers.subtract(LongRanges.of(object.number()));
     }
 
-    synchronized void markDamaged(long number) {
+    /** The bucket still lists the object, so only the mark keeps a later process from claiming its blocks. */
+    synchronized void markDamaged(long number) throws IOException {
         damagedNumbers = damagedNumbers.unite(LongRanges.of(number));
+        localFiles.publishFile(localFiles.createBuilder(FileKind.DAMAGE_MARK, number));
+        markedNumbers = markedNumbers.unite(LongRanges.of(number));
     }
 
     static LongRanges expandSubdirectories(LongRanges subdirectories) {

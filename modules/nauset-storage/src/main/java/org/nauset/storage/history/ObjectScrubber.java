@@ -130,15 +130,15 @@ final class ObjectScrubber {
     }
 
     /** The neighbours of a newly damaged object are checked next, because losses are rarely single. */
-    void recordDamage(long number, IOException failure) {
+    void recordDamage(long number, IOException failure) throws IOException {
         if (inventory.getDamagedNumbers().contains(number)) {
             return;
         }
         if (inventory.getDamagedNumbers().isEmpty()) {
             LOGGER.warn("A damaged object will be rebuilt: {}", failure.getMessage());
         }
-        inventory.markDamaged(number);
         suspectedNumbers = suspectedNumbers.unite(LongRanges.of(Math.max(0, number - 1), number + 1));
+        inventory.markDamaged(number);
     }
 
     /** Returns the file's size if its object is intact, and otherwise 0. */

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -65,15 +66,20 @@ public final class ObjectStorages {
         return new ObjectStorage(
                 new S3ObjectStore(config),
                 checkpoint -> hasValidSignature(checkpoint, context, key),
-                new ThreadPoolExecutor(
-                        0,
-                        1,
-                        10,
-                        TimeUnit.SECONDS,
-                        // The store queues at most one step.
-                        new LinkedBlockingQueue<>(),
-                        Thread.ofPlatform().name("store-objects").daemon().factory()),
+                createExecutor("store-objects"),
+                createExecutor("store-listing"),
                 ObjectReader.READ_AHEAD_EXECUTOR);
+    }
+
+    /** The store queues at most one task. */
+    private static Executor createExecutor(String threadName) {
+        return new ThreadPoolExecutor(
+                0,
+                1,
+                10,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(threadName).daemon().factory());
     }
 
     private static boolean hasValidSignature(Checkpoint checkpoint, SigningContext context, VerifyingKey key) {

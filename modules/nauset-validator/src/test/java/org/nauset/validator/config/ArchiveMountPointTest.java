@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveMountPointTest {
     private static final String ROOT_ENTRY = "/dev/sda / ext4 rw 0 0\n";
@@ -40,6 +41,15 @@ class ArchiveMountPointTest {
 
         writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY);
         assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+    }
+
+    /** The volume is neither mounted nor configured yet, so the archive would start on the root file system. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAFirstArchiveWhoseVolumeIsMountedLater() throws IOException {
+        writeTable("fstab", ROOT_ENTRY);
+
+        assertThatThrownBy(mountPoint::checkNewArchive);
     }
 
     @Test

@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.EpochFrame;
 import org.nauset.consensus.message.PeerMessage;
 import org.nauset.consensus.message.RecoveryRequest;
@@ -240,13 +242,27 @@ class PeerInputTest {
     @Test
     void floodFromManyAddressesEvictsNoHandshakeOfAKnownPeer() throws Exception {
         cluster.openLane(1, address, Lane.BULK);
+
+        assertHandshakeSurvivesAFlood(count -> "127.0.0." + (2 + count));
+    }
+
+    /** Behind a proxy, all connections have one source address. */
+    @Test
+    @ExpectedToFail(withExceptions = IOException.class)
+    void floodThroughAProxyEvictsNoHandshakeOfAKnownPeer() throws Exception {
+        cluster.openLane(1, address, Lane.BULK);
+
+        assertHandshakeSurvivesAFlood(_ -> "127.0.0.1");
+    }
+
+    private void assertHandshakeSurvivesAFlood(IntFunction<String> sourceAddresses) throws Exception {
         SSLSocket honest = cluster.openSocket(1, address);
         honest.startHandshake();
         List<Socket> sockets = new ArrayList<>();
         try {
             for (int count = 0; count < 100; count++) {
-                sockets.add(
-                        new Socket(address.host(), address.port(), InetAddress.ofLiteral("127.0.0." + (2 + count)), 0));
+                sockets.add(new Socket(
+                        address.host(), address.port(), InetAddress.ofLiteral(sourceAddresses.apply(count)), 0));
             }
             assertThat(readUntilClosed(sockets.get(50))).isZero();
 

@@ -1,0 +1,16 @@
+# A restart claimed a damaged object again
+
+**Found by** a developer (a model), as a remainder of [object-verification](../object-verification.md).
+
+**How it showed.** After a restart, the blocks of an object that had failed its check counted for `/maintenancez` until the scrub's next pass.
+
+**Cause.** The damage was known only in memory, and the bucket still listed the object.
+
+**Fix.** A failed check publishes `N.damaged` in the archive directory. Only reading the object back deletes that mark.
+
+**What cannot be fixed.** Until a validator has listed or read an object, a bucket that has lost it gives the same inputs as one that has not. Claiming only what was just read would take a whole pass per claim, during which the
+first objects could be lost again. So that delay is now among the limits. A directory has it too.
+
+**Cost.** One synced file per damaged object.
+
+**Test.** `ObjectFailureTest.claimsNoDamagedObjectAfterARestart` failed without the fix.

@@ -41,3 +41,5 @@ A hostile sender's entry now costs a reader at most about four times an ordinary
 **What stays.** Entries that were sealed with a shared key block cannot be sealed again, so their disclosures open the others.
 
 **Test.** `DisclosureTest.anImportOpensOnlyThatEntry`, which had asserted the leak, and `entriesWithASharedKeyBlockOpenWithTheKeyOrOneImport`; "a disclosed seed opens no other payload" in `sealing.test.ts`.
+
+**Earlier entries cannot be fixed.** Their ciphertexts are final and share one key, and an arbiter verifies a disclosure with that key. Only a zero-knowledge proof of the decryption could withhold it. So they are among the limits.

@@ -10,3 +10,5 @@ in the choice of the evicted one. Preferring those addresses without a limit was
 **Test.** `PeerInputTest.floodFromManyAddressesEvictsNoHandshakeOfAKnownPeer` failed without the fix.
 
 **Limit.** A peer whose source address differs from its listed one is unprotected until its first connection after this validator's start. Behind a proxy that hides source addresses, all connections look alike.
+
+`PeerInputTest.floodThroughAProxyEvictsNoHandshakeOfAKnownPeer` is an expected failure. A fix needs a credential in the dialer's first packet, which a flooder on the path must not be able to replay. That was not built.

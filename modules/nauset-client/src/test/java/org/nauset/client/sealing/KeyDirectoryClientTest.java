@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
 import org.nauset.client.Credentials;
 import org.nauset.client.fake.Behavior;
@@ -153,6 +154,20 @@ class KeyDirectoryClientTest extends SealingFixture {
             client.pollValidator(credentials).join();
         }
         client.close();
+
+        assertThat(client.findCurrentDirectory(credentials)).isNull();
+    }
+
+    /** The lease saves a confirmation per payment, so it hides a retirement until it ends. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCutOffSenderStopsSealingAtARetirement() {
+        KeyDirectoryClient client = new KeyDirectoryClient(cluster.getContext(), () -> 0);
+        Credentials credentials = cluster.getGatewayCredentials(0);
+        client.fetchCurrentDirectory(credentials).join();
+        client.close();
+
+        keyrings.orderKey(2, true);
 
         assertThat(client.findCurrentDirectory(credentials)).isNull();
     }

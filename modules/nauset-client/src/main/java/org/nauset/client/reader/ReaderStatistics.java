@@ -5,7 +5,7 @@ package org.nauset.client.reader;
  *
  * @param certifiedPosition the position after the last entry that the reader knows to be final
  * @param lagMillis how long the reader has known that the application's next entry is final; 0 if it is current
- * @param bufferedBytes verified entries that the application has not taken
+ * @param bufferedBytes verified entries that the application has not taken; a small one counts as 320 bytes
  * @param sourceIndex the validator that supplied the last block, or -1
  * @param streamCount 1, except during a failover or a catch-up over distant links
  * @param connectionCount the connected validators that have answered

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +23,11 @@ import org.nauset.client.gateway.Gateway;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.Entry;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.WireFormat;
+import org.nauset.protocol.envelope.Attributes;
+import org.nauset.protocol.envelope.EntryKind;
+import org.nauset.protocol.envelope.Envelope;
+import org.nauset.protocol.envelope.EnvelopeHeader;
 
 class EntryReaderTest {
     private FakeCluster cluster;
@@ -306,6 +312,30 @@ class EntryReaderTest {
         readEntries(reader, 1);
         reader.close();
         assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessage("UNAVAILABLE: the reader is closed");
+    }
+
+    @Test
+    void smallEntriesCountWithTheirObjectsAgainstTheBuffer() throws Exception {
+        try (FakeCluster smallCluster = new FakeCluster(4, 1);
+                EntryReader reader =
+                        EntryReader.open(smallCluster.getContext(), smallCluster.getReaderCredentials(), 0)) {
+            smallCluster.orderInstruction(0, Attributes.NONE);
+            assertThat(reader.readBlock(FakeCluster.TIMEOUT)).isNotNull();
+            smallCluster.orderEnvelope(Envelope.createUnsigned(
+                    new EnvelopeHeader(
+                            WireFormat.V4,
+                            EntryKind.INSTRUCTION,
+                            false,
+                            smallCluster.getGatewayCredentials(0).getClientId()),
+                    1,
+                    Collections.nCopies(100, Bytes.EMPTY),
+                    Collections.nCopies(100, Attributes.NONE)));
+
+            FakeCluster.waitUntil(() -> reader.getStatistics().certifiedPosition() == 101
+                    && reader.getStatistics().bufferedBytes() > 5000);
+
+            assertThat(reader.getStatistics().bufferedBytes()).isGreaterThan(100 * 240);
+        }
     }
 
     private static List<Entry> readEntries(EntryReader reader, long endPosition) {

@@ -234,6 +234,12 @@ class FeedPoolTest {
         assertThatThrownBy(() -> readPage(0, 1)).hasFieldOrPropertyWithValue("statusCode", 429);
     }
 
+    @Test
+    void smallHeapHasFewerStreams() {
+        assertThat(FeedLimits.createForHeap(4L << 30).maxFeedCount()).isEqualTo(8);
+        assertThat(FeedLimits.createForHeap(2560L << 20).maxFeedCount()).isEqualTo(5);
+    }
+
     private FeedPool createPool(FeedLimits limits) {
         return new FeedPool(StreamKind.INBOX, streams::openStream, limits);
     }

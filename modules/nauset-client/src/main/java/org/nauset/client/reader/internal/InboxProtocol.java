@@ -89,8 +89,9 @@ public final class InboxProtocol implements ReaderProtocol {
                 return null;
             }
             Checkpoint checkpoint = slice.proof().checkpoint();
-            long sizeBytes =
-                    slice.entries().stream().mapToLong(Entry::getEncodedBytes).sum();
+            long sizeBytes = VerifiedBlock.computeSizeBytes(
+                    slice.entries().stream().mapToLong(Entry::getEncodedBytes).sum(),
+                    slice.entries().size());
             return new ReceivedBlock(checkpoint, sizeBytes, () -> {
                 slice.verifyContent();
                 return new VerifiedBlock(checkpoint, slice.getFirstOrdinal(), slice.entries(), sizeBytes);

@@ -88,7 +88,8 @@ public final class OrderProtocol implements ReaderProtocol {
             checkpoint = null;
             entries = ByteString.EMPTY;
             nextPosition = header.getEndPosition();
-            return new ReceivedBlock(current, encoded.size(), () -> verifyEntries(current, encoded));
+            long sizeBytes = VerifiedBlock.computeSizeBytes(encoded.size(), header.entryCount());
+            return new ReceivedBlock(current, sizeBytes, () -> verifyEntries(current, encoded, sizeBytes));
         }
 
         @Override
@@ -101,13 +102,13 @@ public final class OrderProtocol implements ReaderProtocol {
             return chunk.getEntries().size();
         }
 
-        private static VerifiedBlock verifyEntries(Checkpoint checkpoint, ByteString encoded) {
+        private static VerifiedBlock verifyEntries(Checkpoint checkpoint, ByteString encoded, long sizeBytes) {
             BlockHeader header = checkpoint.header();
             List<Entry> decoded = ApiMessages.decodeEntries(
                     EntryChunk.newBuilder().setEntries(encoded).build(), header.firstPosition());
             CertifiedBlock.verifyEntries(header, decoded);
             return new VerifiedBlock(
-                    checkpoint, header.firstPosition(), Collections.unmodifiableList(decoded), encoded.size());
+                    checkpoint, header.firstPosition(), Collections.unmodifiableList(decoded), sizeBytes);
         }
     }
 }

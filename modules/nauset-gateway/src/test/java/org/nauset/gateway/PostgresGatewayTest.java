@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nauset.client.fake.FakeCluster.waitUntil;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,10 +125,45 @@ class PostgresGatewayTest extends GatewayFixture {
     }
 
     @Test
+    void instanceWhoseDatabaseStopsAtItsFirstQueryWaitsForIt() throws Exception {
+        JournalSettings journal = getJournal("a");
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            new Thread(() -> forwardUntilFirstQuery(listener)).start();
+            JournalSettings stopping = JournalSettings.createForPostgres(
+                    "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/postgres?user=nauset&sslmode=disable");
+            AtomicInteger attemptCount = new AtomicInteger();
+
+            DurableGateway gateway = openGateway(new JournalSettings(
+                    identity ->
+                            (attemptCount.incrementAndGet() == 1 ? stopping : journal).connector.openDatabase(identity),
+                    journal.keyRetention));
+
+            waitForPhase(gateway, Phase.ACTIVE);
+            payKeys(gateway, 0, 1);
+        }
+    }
+
+    @Test
     void instanceThatStartsWithAnUnknownUserFails() {
         String url = "jdbc:postgresql://127.0.0.1:" + PostgresServer.INSTANCE.getPort() + "/postgres?user=unknown";
 
         assertThatThrownBy(() -> openGateway(JournalSettings.createForPostgres(url)))
                 .hasMessageContaining("cannot open the journal");
+    }
+
+    /** Lets one client log in, and closes its connection when it sends a SELECT statement. */
+    private static void forwardUntilFirstQuery(ServerSocket listener) {
+        try (Socket client = listener.accept();
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), PostgresServer.INSTANCE.getPort())) {
+            new Thread(new FutureTask<>(() -> server.getInputStream().transferTo(client.getOutputStream()))).start();
+            byte[] buffer = new byte[8192];
+            int byteCount;
+            while ((byteCount = client.getInputStream().read(buffer)) > 0
+                    && !new String(buffer, 0, byteCount, StandardCharsets.ISO_8859_1).contains("SELECT")) {
+                server.getOutputStream().write(buffer, 0, byteCount);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 }

@@ -3,6 +3,7 @@ package org.nauset.gateway.internal.store;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,7 +59,9 @@ public final class PostgresDatabase implements Database {
             queryValues("SELECT pg_advisory_lock_shared(" + formatHeightKey(UNKNOWN_HEIGHT) + ")");
         } catch (SQLException exception) {
             connection.close();
-            throw exception;
+            throw PostgresUrl.isUnavailable(exception)
+                    ? new SQLTransientConnectionException(exception.getMessage(), exception)
+                    : exception;
         }
     }
 

@@ -2,7 +2,6 @@ package org.nauset.consensus.fetch;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,6 +63,7 @@ public final class FetchServer {
     private final Map<Integer, FetchRequest> waitingRequests = new TreeMap<>();
 
     private final UnitPusher pusher;
+    private final HiddenAncestors hiddenAncestors;
 
     private final ServingBudget budget;
 
@@ -81,6 +81,7 @@ public final class FetchServer {
         ports = context.ports();
         budget = new ServingBudget(
                 context.getValidatorCount(), ports.clock(), PEER_BYTES_PER_MILLISECOND, TOTAL_BYTES_PER_MILLISECOND);
+        hiddenAncestors = new HiddenAncestors(graph);
         pusher = new UnitPusher(context, graph, alertSender, budget, encoder);
     }
 
@@ -137,15 +138,21 @@ public final class FetchServer {
             ports.network().send(peer, new FetchReply(request.anchor(), List.of()));
             return 0;
         }
-        Collection<AdmittedUnit> ancestors = collectAncestors(peer, anchor, request);
+        NavigableMap<UnitReference, AdmittedUnit> hidden = hiddenAncestors.collectUnits(peer, anchor, request);
+        NavigableMap<UnitReference, AdmittedUnit> ancestors = collectAncestors(peer, anchor, request);
+        ancestors.putAll(hidden);
         Reply reply = new Reply(peer, budgetBytes, reference -> isRequestedParent(anchor, request, reference));
-        for (AdmittedUnit unit : ancestors) {
+        for (AdmittedUnit unit : ancestors.values()) {
             UnitReference reference = unit.getReference();
             if (!request.holdings().get(reference.creator()).isPending(reference.round())
                     || isRequestedParent(anchor, request, reference)) {
                 reply.sendUnit(unit);
             }
         }
+        reply.sentUnits.stream()
+                .map(AdmittedUnit::getReference)
+                .filter(hidden::containsKey)
+                .forEach(unit -> hiddenAncestors.recordSentUnit(peer, unit));
         reply.recordRequestsIfFull();
         // Holdings do not show which variant of a fork the peer has. These come last, because it may have them all.
         List.copyOf(reply.sentUnits).stream()
@@ -159,7 +166,8 @@ public final class FetchServer {
     }
 
     /** The requested parents and their ancestors above the requester's newest rounds, in ascending order of round. */
-    private Collection<AdmittedUnit> collectAncestors(int peer, AdmittedUnit anchor, FetchRequest request) {
+    private NavigableMap<UnitReference, AdmittedUnit> collectAncestors(
+            int peer, AdmittedUnit anchor, FetchRequest request) {
         long lowestCertifiedRound = graph.getNewestRound(peer) - SERVED_ROUNDS_BELOW_PEER;
         Set<UnitReference> heldUnits = collectHeldUnits(peer);
         long[] heldRounds = request.holdings().stream()
@@ -196,7 +204,7 @@ public final class FetchServer {
                 }
             }
         }
-        return ancestors.values();
+        return ancestors;
     }
 
     /** The parents of a unit that peer has just created. It holds them, whatever its request claims. */

@@ -60,6 +60,11 @@ final class PayloadSlot {
         votes = new SlotVotes(committee);
     }
 
+    /** True while the confirmation can serve a unit. One that was ordered without being admitted here has used it too. */
+    boolean isUnused() {
+        return unit == null && !(isClosed && receivedUnit != null);
+    }
+
     boolean hasPayload(Digest digest) {
         return payload != null && PayloadKey.haveEqualPrefixes(payload.digest(), digest);
     }

@@ -12,6 +12,7 @@ import org.nauset.consensus.message.VerifiedPayload;
 import org.nauset.consensus.ordering.OrderingHistory;
 import org.nauset.consensus.port.CoreTracer;
 import org.nauset.protocol.genesis.Committee;
+import org.nauset.protocol.unit.SignedHeader;
 import org.nauset.protocol.unit.UnitHeader;
 
 /**
@@ -98,15 +99,26 @@ final class PayloadSlots {
 
     /** The payload stays, because peers may still need it, or a second unit. */
     void recordUse(PayloadSlot slot, AdmittedUnit unit) {
+        forgetReceivedUnit(unit.getSignedHeader());
         slot.unit = unit;
         resizeCharge(slot, USED_WEIGHT * slot.windowFraction);
         openSlots.add(slot);
+    }
+
+    /** A creator can stage one payload in many slots, and the unit's certification must close only one of them. */
+    void recordReceivedUnit(PayloadSlot slot, SignedHeader header) {
+        long ageRounds = header.getReference().round() - slot.round;
+        if (ageRounds >= 0 && ageRounds <= StagingLimits.MAX_AGE_ROUNDS) {
+            forgetReceivedUnit(header);
+            slot.receivedUnit = header.getReference();
+        }
     }
 
     /** Makes space in the creator's window, by dropping its oldest payloads that were staged up to maxRound. */
     void evictPayloads(int creator, long maxRound) {
         openSlots.removeIf(slot -> {
             boolean isEvicted = slot.creator == creator && slot.round <= maxRound && hasFullWindow(creator);
+            slot.receivedUnit = isEvicted ? null : slot.receivedUnit;
             return isEvicted && closeSlot(slot);
         });
     }
@@ -115,6 +127,15 @@ final class PayloadSlots {
     void closeSlots() {
         openSlots.removeIf(slot -> (slot.round < getLowestRound() || isOrdered(slot)) && closeSlot(slot));
         slots.removeBelow(getLowestRound());
+    }
+
+    private void forgetReceivedUnit(SignedHeader header) {
+        PayloadSlot slot = findSlot(
+                header.getHeader(),
+                candidate -> !candidate.isClosed && header.getReference().equals(candidate.receivedUnit));
+        if (slot != null) {
+            slot.receivedUnit = null;
+        }
     }
 
     private boolean isOrdered(PayloadSlot slot) {

@@ -243,7 +243,7 @@ public final class StagedPayloads {
     /** Gives an unused confirmation to unit, if there is one. */
     public Confirmation claimConfirmation(AdmittedUnit unit, Digest stagedDigest) {
         Predicate<PayloadSlot> isMatch = slot -> slot.isConfirmed && slot.votes.isSelected(stagedDigest);
-        PayloadSlot slot = slots.findSlot(unit.getHeader(), isMatch.and(candidate -> candidate.unit == null));
+        PayloadSlot slot = slots.findSlot(unit.getHeader(), isMatch.and(PayloadSlot::isUnused));
         if (slot != null) {
             slots.recordUse(slot, unit);
             fetcher.removeFetch(slot.createKey(stagedDigest), -1);
@@ -255,7 +255,7 @@ public final class StagedPayloads {
         }
         PayloadSlot holder = slots.findSlot(unit.getHeader(), candidate -> candidate.hasPayload(stagedDigest));
         if (holder != null) {
-            holder.receivedUnit = unit.getReference();
+            slots.recordReceivedUnit(holder, unit.getSignedHeader());
         }
         return slots.findSlot(unit.getHeader(), isMatch) == null ? Confirmation.NONE : Confirmation.USED;
     }
@@ -288,7 +288,7 @@ public final class StagedPayloads {
     private @Nullable PayloadSlot findExpectingSlot(SignedHeader header, Digest stagedDigest) {
         return slots.findSlot(
                 header.getHeader(),
-                slot -> slot.unit == null
+                slot -> slot.isUnused()
                         && slot.votes.isSelected(stagedDigest)
                         && (slot.earlyUnit == null || slot.earlyUnit.equals(header.getReference())));
     }
@@ -409,7 +409,7 @@ public final class StagedPayloads {
             PayloadSlot slot =
                     slots.findSlot(message.key().round(), message.key().creator());
             if (slot != null && slot.hasPayload(message.key().digestPrefix())) {
-                slot.receivedUnit = unit.getReference();
+                slots.recordReceivedUnit(slot, message.header());
             }
             callbacks.receiveUnit(peer, new UnitMessage(message.strongParentDigests(), unit.unit()), unit);
         }

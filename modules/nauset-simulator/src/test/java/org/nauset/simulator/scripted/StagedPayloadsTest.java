@@ -134,6 +134,33 @@ class StagedPayloadsTest {
         assertThat(isOrdered(second)).isFalse();
     }
 
+    /** Otherwise its holders forget payloads whose confirmations stay valid, and only a later unit's recipient can supply them. */
+    @Test
+    void unitReleasesOnlyOneOfTheSlotsWithItsPayload() {
+        startWithLiar();
+        Bytes payload = createFullPayload();
+        List<PayloadKey> keys = IntStream.range(0, 9)
+                .mapToObj(_ -> stagePayload(payload, List.of(0, 1, 2)))
+                .toList();
+        long round = cluster.pauseRounds();
+        UnitMessage parent = liar.signUnit(round - 1, Bytes.EMPTY);
+        liar.recordUnit(parent);
+        UnitMessage unit = liar.signUnit(round, payload);
+        keys.forEach(key -> liar.network.broadcast(new StagedUnit(List.of(), unit.unit(), key)));
+        liar.network.broadcast(parent);
+        cluster.resumeRounds();
+        assertThat(isOrdered(unit)).isTrue();
+        Set<PayloadKey> heldKeys = new HashSet<>();
+        observeVotes(0, vote -> heldKeys.add(vote.key()));
+
+        for (int count = 0; count < 8; count++) {
+            stagePayload(createFullPayload(), List.of(0));
+        }
+
+        // Twelve payloads fill the window.
+        assertThat(heldKeys).hasSize(12 - 8);
+    }
+
     /** Validators 0 and 1 each link the unit that they get, and need the other's link for their next round. */
     @Test
     void twoUnitsWithOnePayloadStopTheRoundsBrieflyAndEndTheVotesForTheirCreator() {

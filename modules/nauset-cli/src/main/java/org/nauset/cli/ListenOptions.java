@@ -1,6 +1,8 @@
 package org.nauset.cli;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.admin.UsageException;
 import org.nauset.http.server.HttpServer;
 import org.nauset.http.server.ServerCertificate;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
@@ -50,7 +53,8 @@ public final class ListenOptions {
     @Nullable
     TlsFiles tlsFiles;
 
-    public HttpServer bindServer(int defaultPort) throws IOException {
+    /** @param reservedDescriptorCount what the process needs for its files and its own connections */
+    public HttpServer bindServer(int defaultPort, int reservedDescriptorCount) throws IOException {
         return new HttpServer(
                 UsageException.parseAddressOption(
                         Objects.requireNonNullElse(listenAddress, "127.0.0.1:" + defaultPort)),
@@ -61,6 +65,25 @@ public final class ListenOptions {
                                 tlsFiles.keyFile,
                                 tlsFiles.clientAuthorityFile,
                                 Instant.now()),
-                HttpServer.MAX_CONNECTION_COUNT);
+                computeMaxConnectionCount(
+                        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                                .getMaxFileDescriptorCount(),
+                        reservedDescriptorCount));
+    }
+
+    /** Callers must not take the descriptors with which the service reloads its tokens and reaches the cluster. */
+    static int computeMaxConnectionCount(long descriptorLimit, int reservedDescriptorCount) {
+        int connectionCount = (int) Math.min(
+                HttpServer.MAX_CONNECTION_COUNT,
+                Math.max(descriptorLimit / 2, descriptorLimit - reservedDescriptorCount));
+        if (connectionCount < HttpServer.MAX_CONNECTION_COUNT) {
+            LoggerFactory.getLogger(ListenOptions.class)
+                    .info(
+                            "descriptorLimit={} allows only connectionCount={}; raise the hard limit on open files to {} (ulimit -n, LimitNOFILE)",
+                            descriptorLimit,
+                            connectionCount,
+                            HttpServer.MAX_CONNECTION_COUNT + reservedDescriptorCount);
+        }
+        return connectionCount;
     }
 }

@@ -32,6 +32,9 @@ import picocli.CommandLine.Option;
 public final class GatewayCommand {
     private static final int DEFAULT_PORT = 7080;
 
+    /** The JVM, the journal, and a few connections to each of 150 validators. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 1024;
+
     /** After SIGTERM or SIGINT. A receipt that the journal lacks may be pruned before the next start. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
@@ -82,7 +85,7 @@ public final class GatewayCommand {
         JournalSettings journal = createJournalSettings(options);
         ClientConfig config = ClientConfig.readForBatching(options.configOption.getFile());
         // The port is bound first, so that an instance that cannot serve never takes the journal.
-        try (HttpServer server = options.listenOptions.bindServer(DEFAULT_PORT);
+        try (HttpServer server = options.listenOptions.bindServer(DEFAULT_PORT, RESERVED_DESCRIPTOR_COUNT);
                 ClientContext context = ClientContext.open(config)) {
             Credentials credentials = config.readCredentials(context.getGenesis(), CallerRole.GATEWAY);
             BearerToken token = BearerToken.readOrCreate(options.stateDirectory);

@@ -21,6 +21,9 @@ import picocli.CommandLine.Option;
 public final class ReaderCommand {
     private static final int DEFAULT_PORT = 7081;
 
+    /** The JVM, the keyring, and a connection from each of 16 streams to each of 150 validators. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 3072;
+
     @Command(
             name = "serve",
             description = "Serves the verified order and the member's inbox over HTTP. Runs in the foreground.")
@@ -38,7 +41,7 @@ public final class ReaderCommand {
             throws Exception {
         ClientConfig config = ClientConfig.read(configOption.getFile());
         Keyring keyring = keyringDirectory == null ? null : Keyring.open(keyringDirectory);
-        try (HttpServer server = listenOptions.bindServer(DEFAULT_PORT);
+        try (HttpServer server = listenOptions.bindServer(DEFAULT_PORT, RESERVED_DESCRIPTOR_COUNT);
                 ClientContext context = ClientContext.open(config);
                 ReaderService service = new ReaderService(
                         context, config.readCredentials(context.getGenesis(), CallerRole.READER), keyring)) {

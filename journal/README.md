@@ -91,6 +91,7 @@ entry per defect, with its cause and its test. When you add an entry, list it he
 | Entry | Subject | Status |
 |---|---|---|
 | [credit](credit.md) | Validators grant credit, and gateways sign only against it | Current |
+| [acceptance-ahead-of-credit](acceptance-ahead-of-credit.md) | What `submit` and the durable gateway accept under overload | Current |
 | [batch-interval](batch-interval.md) | Batching and longer rounds while CPU time is short | Current |
 | [overload-control](overload-control.md) | A validator's queue, and its division among members | Its unit sizing is replaced by [unit-budget](unit-budget.md), and its signal to gateways by [credit](credit.md) |
 | [budget-floor](budget-floor.md) | A floor under the unit budget | Replaced by [unit-budget](unit-budget.md) |

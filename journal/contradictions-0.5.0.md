@@ -12,7 +12,7 @@ Where the product falls short, the promise stays and the miss is a [known issue]
 | A forker is muted, against its reinstatement by any reconfiguration | Both | A reconfiguration needs a quorum of members' approvals, and can replace the key or remove the member. A reinstated forker is proved and muted again at its next fork. Keeping the mute would give an honest member that once restored a disk wrongly no way back |
 | Resynchronization after 10 minutes, measured only in earlier builds | The promise | It needs a run of `t9-restart`, and is a known issue until then |
 | `submitAsync` keeps 3 s, against 4.7 s at an overload's onset | The promise | **Open in part,** see the known issues |
-| An overload is refused, against `submit` and durable gateways that accept its onset | The promise | Nothing is dropped, but those payments are late. See the known issues |
+| An overload is refused, against `submit` and durable gateways that accept its onset | The promise | [Fixed](acceptance-ahead-of-credit.md) for durable gateways. Those of `submit` are late; see the known issues |
 | An accepted envelope is queued until it has an outcome, against a late validator that refuses it | Both | `UNAVAILABLE` is an explicit outcome of that validator's attempt, after which the gateway resends. Keeping the envelope was [the bug](bugs/late-validator-keeps-envelope.md) |
 | After 30 s of outage, Java reports `OVERLOADED` and TypeScript `UNAVAILABLE` | Each page, for its client | Both are explicit refusals that a caller repeats. Either change would break programs that follow the manual of 0.4.0, so both stay |
 | A key is paid once whatever happens to the journal, against a damaged journal of 0.3.0 | The promise | That format has no checksums, so [no conversion can tell](bugs/limits-of-the-conversion.md). It is a known issue |

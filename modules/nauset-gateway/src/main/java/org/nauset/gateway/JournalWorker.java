@@ -1,5 +1,8 @@
 package org.nauset.gateway;
 
+import static org.nauset.gateway.internal.session.GatewayStateMachine.MAX_STEP_PAYLOAD_BYTES;
+import static org.nauset.gateway.internal.session.GatewayStateMachine.MAX_STEP_REQUEST_COUNT;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +27,6 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** The thread that runs the state machine. The requests that arrive during one step share the next step's commit. */
 final class JournalWorker {
-    static final int MAX_STEP_REQUEST_COUNT = 2048;
-
-    /** Even on a slow link, a step must end before its session counts as suspended, and before a standby takes the journal. */
-    private static final int MAX_STEP_PAYLOAD_BYTES = 4 << 20;
-
     /** Covers a commit that stalls for 1.6 s at 10,000 requests per second. */
     private static final int MAX_QUEUED_REQUEST_COUNT = 16_384;
 

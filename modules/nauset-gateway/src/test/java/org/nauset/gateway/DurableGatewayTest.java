@@ -20,6 +20,7 @@ import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.DurableStatus.Phase;
+import org.nauset.gateway.internal.session.GatewayStateMachine;
 import org.nauset.gateway.internal.store.DatabaseFaults;
 import org.nauset.gateway.internal.store.TestDatabases;
 import org.nauset.protocol.api.CallerRole;
@@ -268,7 +269,7 @@ class DurableGatewayTest extends GatewayFixture {
 
     @Test
     void slowJournalRefusesWhatItCannotAnswerInTime() throws Exception {
-        int stepCount = JournalWorker.MAX_STEP_REQUEST_COUNT;
+        int stepCount = GatewayStateMachine.MAX_STEP_REQUEST_COUNT;
         DurableGateway gateway = openGateway(addFaults(getJournal("a")));
         waitForPhase(gateway, Phase.ACTIVE);
         payAndCommitKeys(gateway, 1);

@@ -121,7 +121,7 @@ abstract class AbstractGatewayDriver implements Router.Listener {
     }
 
     @Override
-    public final void handleLinkFailure(int validatorIndex, ClientException error) {
+    public void handleLinkFailure(int validatorIndex, ClientException error) {
         // The router decides PRUNED.
         boolean isTransient = error.getCode() == ErrorCode.PRUNED;
         errors.addError(

@@ -116,7 +116,7 @@ final class Admission implements WaitingInstructions {
         @Nullable PendingInstruction instruction = null;
         boolean isAccepted = false;
         try {
-            instruction = table.addNext(offer.payload(), offer.attributes());
+            instruction = table.addNext(offer.payload(), offer.attributes(), /* hasCredit= */ true);
             table.cancelSkippedSequences().forEach(skipped -> requests.add(new Request(skipped, true)));
             offer.sequenceRecorder().accept(instruction.sequence);
             isAccepted = offer.result().completeAdmission(instruction.toSubmission());

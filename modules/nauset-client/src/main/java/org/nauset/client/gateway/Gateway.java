@@ -189,7 +189,8 @@ public final class Gateway implements AutoCloseable {
     /** Like {@link #submit(Bytes, LongConsumer)}. The application saves prepared together with the number. */
     public Submission submit(PreparedInstruction prepared, LongConsumer sequenceRecorder) {
         checker.checkNew(prepared, 0);
-        PendingInstruction instruction = table.addNext(prepared.payload(), prepared.attributes());
+        PendingInstruction instruction =
+                table.addNext(prepared.payload(), prepared.attributes(), /* hasCredit= */ false);
         table.cancelSkippedSequences().forEach(skipped -> driver.addRequest(skipped, true));
         boolean isRecorded = false;
         try {

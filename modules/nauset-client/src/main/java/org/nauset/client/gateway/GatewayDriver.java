@@ -56,6 +56,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
 
     private final ReceiptLookups lookups;
     private final Admission admission;
+    private final StreamStartCheck startCheck = new StreamStartCheck();
 
     private final CompletableFuture<Void> connectionFuture = new CompletableFuture<>();
     private final CompletableFuture<ClientException> terminationFuture = new CompletableFuture<>();
@@ -181,6 +182,7 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         if (status != null) {
             mayHaveSessions |= status.getSessionNumber() != 0;
             raiseStreamOrdinal(status.getSessionNumber());
+            startCheck.recordStatus(status.getNextOrdinal(), ports.getMillis());
         }
         boolean isFirstStatus = hintedOpenSequence < 0;
         hintedOpenSequence =
@@ -191,7 +193,16 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
     }
 
     @Override
+    public void handleLinkFailure(int validatorIndex, ClientException error) {
+        if (error.getCode() == ErrorCode.PRUNED) {
+            startCheck.recordPrunedAnswer(validatorIndex, ports.getCommittee().getFaultBound(), ports.getMillis());
+        }
+        super.handleLinkFailure(validatorIndex, error);
+    }
+
+    @Override
     public void handleReceipt(Receipt receipt) {
+        startCheck.recordReceipt();
         EntryLeaf leaf = receipt.leaf();
         super.handleReceipt(receipt);
         if (isClosed()) {
@@ -399,10 +410,11 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
             releaseHeldRequests();
             scheduleFlush();
         }
-        table.setLimit(router.computeInFlightLimit(nowMillis));
+        updateLimits(nowMillis);
         refuseExpired(nowMillis);
+        router.suspendSending(startCheck.computeEndMillis(Math.max(router.getNextOrdinal(), enrolmentCount)));
         long dueMillis = runRouterStep(heldRequests.size() + deferredRequests.size());
-        table.setLimit(router.computeInFlightLimit(nowMillis));
+        updateLimits(nowMillis);
         dueMillis = Math.min(dueMillis, refuseExpired(nowMillis));
         if (mayAwaitActivation()) {
             dueMillis = Math.min(dueMillis, nowMillis + ACTIVATION_CHECK_MILLIS);
@@ -424,6 +436,14 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         dueMillis = Math.min(dueMillis, lookups.runStep(nowMillis));
         table.signalCapacity();
         return dueMillis;
+    }
+
+    private void updateLimits(long nowMillis) {
+        table.setLimits(
+                router.computeInFlightLimit(nowMillis),
+                router.isOverloaded(nowMillis)
+                        ? router.getOpenInstructionCount() + router.computeUnsentAllowance(nowMillis)
+                        : Long.MAX_VALUE);
     }
 
     private long refuseExpired(long nowMillis) {

@@ -35,6 +35,9 @@ final class InstructionTable {
     private final int sequenceWindow;
     private final int maxLimit;
     private int limit;
+    /** Like limit, and at most that, for the instructions that are accepted without credit. */
+    private int immediateLimit;
+
     private long refusedCount;
     private long nextSequence;
     private long inFlightBytes;
@@ -45,13 +48,18 @@ final class InstructionTable {
         this.sequenceWindow = sequenceWindow;
         maxLimit = settings.maxInFlightInstructions();
         limit = maxLimit;
+        immediateLimit = maxLimit;
         this.nextSequence = nextSequence;
         usedSequences.add(Range.closedOpen(-1L, nextSequence));
     }
 
-    /** Assigns the next sequence number. */
-    synchronized PendingInstruction addNext(Bytes payload, Attributes attributes) {
-        checkCapacity(nextSequence);
+    /**
+     * Assigns the next sequence number.
+     *
+     * @param hasCredit true if a link can take the instruction now
+     */
+    synchronized PendingInstruction addNext(Bytes payload, Attributes attributes, boolean hasCredit) {
+        checkCapacity(nextSequence, hasCredit ? limit : immediateLimit);
         return addInstruction(new PendingInstruction(nextSequence, payload, attributes, false, false));
     }
 
@@ -60,7 +68,7 @@ final class InstructionTable {
         PendingInstruction existing = instructions.get(sequence);
         if (existing == null) {
             checkWindow(sequence);
-            checkCapacity(sequence);
+            checkCapacity(sequence, immediateLimit);
             return addInstruction(
                     new PendingInstruction(sequence, payload, attributes, true, usedSequences.contains(sequence)));
         }
@@ -147,12 +155,13 @@ final class InstructionTable {
         return instructions.isEmpty();
     }
 
-    synchronized void setLimit(int adaptiveLimit) {
+    synchronized void setLimits(int adaptiveLimit, long adaptiveImmediateLimit) {
         limit = Math.min(maxLimit, adaptiveLimit);
+        immediateLimit = (int) Math.min(limit, adaptiveImmediateLimit);
     }
 
     synchronized boolean canAddNext() {
-        return closeReason == null && hasCapacity(nextSequence);
+        return closeReason == null && hasCapacity(nextSequence, limit);
     }
 
     /** Counts instructions that get no number, and returns their error. */
@@ -175,7 +184,7 @@ final class InstructionTable {
     }
 
     synchronized CompletableFuture<Void> waitForCapacity() {
-        if (closeReason != null || hasCapacity(nextSequence)) {
+        if (closeReason != null || hasCapacity(nextSequence, immediateLimit)) {
             return CompletableFuture.completedFuture(null);
         }
         if (capacityFuture == null) {
@@ -189,7 +198,7 @@ final class InstructionTable {
         CompletableFuture<Void> future;
         synchronized (this) {
             future = capacityFuture;
-            if (future == null || (closeReason == null && !hasCapacity(nextSequence))) {
+            if (future == null || (closeReason == null && !hasCapacity(nextSequence, immediateLimit))) {
                 return;
             }
             capacityFuture = null;
@@ -198,7 +207,7 @@ final class InstructionTable {
     }
 
     synchronized GatewayStatistics createStatistics(RouterStatistics router) {
-        return GatewayStatistics.create(instructions.size(), limit, refusedCount, router);
+        return GatewayStatistics.create(instructions.size(), immediateLimit, refusedCount, router);
     }
 
     private void markUsed(long sequence) {
@@ -213,13 +222,13 @@ final class InstructionTable {
         return instructions.isEmpty() ? newSequence : instructions.firstKey();
     }
 
-    private boolean hasCapacity(long sequence) {
+    private boolean hasCapacity(long sequence, int maxCount) {
         return inFlightBytes < MAX_IN_FLIGHT_BYTES
-                && instructions.size() < limit
+                && instructions.size() < maxCount
                 && sequence - getLowestSequence(sequence) < sequenceWindow;
     }
 
-    private void checkCapacity(long sequence) {
+    private void checkCapacity(long sequence, int maxCount) {
         checkOpen();
         // Every open instruction may be waiting for a lower number, so refusing that one could last for ever. The
         // lowest
@@ -228,7 +237,7 @@ final class InstructionTable {
                 && ((instructions.size() < 2 * maxLimit && inFlightBytes < 2 * MAX_IN_FLIGHT_BYTES)
                         || (usedSequences.encloses(Range.closedOpen(-1L, sequence))
                                 && !usedSequences.contains(sequence)));
-        if (!mayFillGap && !hasCapacity(sequence)) {
+        if (!mayFillGap && !hasCapacity(sequence, maxCount)) {
             throw recordRefusals(
                     1,
                     "inFlightCount=" + instructions.size() + " with inFlightBytes=" + inFlightBytes

@@ -45,6 +45,9 @@ public final class SessionChannel implements AutoCloseable {
         /** More than f validators have reported sessionId, so the gateway has or had it. It is repeated while no session is started. */
         void handleSessionId(SessionId sessionId);
 
+        /** The result of {@link #getAdmissionLimit} has changed while instructions wait. */
+        default void handleAdmissionChange() {}
+
         /** The channel has closed, by itself or through {@link #close}. After UNAVAILABLE a new one may succeed. */
         void handleClose(ClientException reason);
     }
@@ -110,6 +113,16 @@ public final class SessionChannel implements AutoCloseable {
     /** A listener that cannot keep up pauses the receipts. Those of messages that have arrived already still reach it. */
     public void setReceiptsPaused(boolean isPaused) {
         driver.scheduleCommand(() -> driver.setReceiptsPaused(isPaused));
+    }
+
+    /** Reports the instructions that wait for a higher {@link #getAdmissionLimit}. waitedMillis is the age of the oldest. */
+    public void setWaitingInstructions(int waitingCount, long waitedMillis) {
+        driver.admission.setWaitingInstructions(waitingCount, driver.ports.getMillis() - waitedMillis);
+    }
+
+    /** A caller that observes it accepts no backlog at the onset of an overload. */
+    public AdmissionLimit getAdmissionLimit() {
+        return driver.admission.getLimit();
     }
 
     public GatewayStatistics getStatistics() {

@@ -25,6 +25,8 @@ final class SessionDriver extends AbstractGatewayDriver {
     /** Exceeds the time in which the router learns from a quorum that a receipt is pruned. */
     private static final long RECEIPT_TIMEOUT_MILLIS = 20_000;
 
+    final SessionAdmission admission;
+
     private final SessionChannel.Listener listener;
     private final int maxInFlightCount;
     private final long fromOrdinal;
@@ -64,6 +66,8 @@ final class SessionDriver extends AbstractGatewayDriver {
         maxInFlightCount = settings.maxInFlightInstructions();
         inFlightLimit = maxInFlightCount;
         hasReadFromStart = fromOrdinal == 0;
+        admission = new SessionAdmission(router, listener::handleAdmissionChange);
+        router.setWaitingInstructions(admission);
         sessionIdPoll = new SessionIdPoll(ports, this::handleSessionId, this::handleEvent);
         ordinalSearch = new RetainedOrdinalSearch(ports, this::handleRetainedOrdinal, this::handleEvent);
     }
@@ -88,6 +92,7 @@ final class SessionDriver extends AbstractGatewayDriver {
 
     void endSession() {
         sessionId = SessionId.NONE;
+        admission.endSession();
         releaseOpenSession(null);
         releaseInstructions();
     }
@@ -112,6 +117,7 @@ final class SessionDriver extends AbstractGatewayDriver {
         }
         batcher.setParameters(ports.getCommittee().parameters());
         for (SessionChannel.Instruction item : sent) {
+            admission.recordSequence(item.sequence());
             if (isUsable(sessionId) && !closedSequences.contains(item.sequence())) {
                 PendingInstruction instruction = instructions.computeIfAbsent(
                         item.sequence(),
@@ -189,6 +195,7 @@ final class SessionDriver extends AbstractGatewayDriver {
     long runStep(long nowMillis) {
         long dueMillis = isRevoked ? Long.MAX_VALUE : runRouterStep(0);
         inFlightLimit = Math.min(maxInFlightCount, router.computeInFlightLimit(nowMillis));
+        dueMillis = Math.min(dueMillis, admission.updateLimit(nowMillis));
         dueMillis = Math.min(dueMillis, ordinalSearch.runStep(nowMillis));
         return sessionId.isNone() && !isRevoked ? Math.min(dueMillis, sessionIdPoll.runStep()) : dueMillis;
     }
@@ -196,6 +203,7 @@ final class SessionDriver extends AbstractGatewayDriver {
     @Override
     void flushRequests() {
         isFlushScheduled = false;
+        admission.recordFlush();
         signBatches();
     }
 

@@ -231,6 +231,23 @@ class AdmissionTest {
     }
 
     @Test
+    void synchronousCallQueuesOnlyHalfASecondOfItsGrantsUnderOverload() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        int acceptedCount = 0;
+
+        for (int stepIndex = 0; stepIndex < 200; stepIndex++) {
+            for (int count = 0; count < 30 && gateway.waitForCapacity().isDone(); count++) {
+                gateway.submit(createPayload(acceptedCount++));
+            }
+            runFor(50);
+            ports.grantCredit(0, 10L * COST);
+            runFor(50);
+        }
+
+        assertThat(acceptedCount - listSignedIndexes().size()).isBetween(10, 60);
+    }
+
+    @Test
     void batchesWhatWaitsForASlowKey() {
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS.withMaxEnvelopeInstructions(256), Supply.STANDING);
         ports.setSigningMillis(100);

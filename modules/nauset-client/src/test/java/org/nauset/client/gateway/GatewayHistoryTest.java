@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -218,6 +219,34 @@ class GatewayHistoryTest {
         ports.setFault(Fault.PRUNED, 10, 11);
         assertThatThrownBy(() -> runForStatuses(List.of(submission)))
                 .hasMessageContainingAll("UNAVAILABLE:", "validatorIndexes=[11, 12, 13, 14, 15]");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PRUNED", "DOWN"})
+    void signsNothingBeforeItClosesAtAPrunedOrdinal(Fault minorityFault) {
+        addPayments(0, 1);
+        ports.setFault(Fault.PRUNED, 0, 11);
+        ports.setFault(minorityFault, 11, 16);
+        Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
+        gateway.submit(PAYLOAD);
+        CompletableFuture<Submission> result = gateway.submitAsync(PAYLOAD);
+
+        ports.runUntil(60_000);
+
+        assertThat(gateway.waitForTermination()).isCompletedWithValueMatching(ClientException::isPrunedAtQuorum);
+        assertThat(result).isCompletedExceptionally();
+        assertThat(ports.listSentSequences()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EXAGGERATING", "PRUNED"})
+    void liarsDelayTheFirstSignatureOnlyBriefly(Fault fault) {
+        ports.setFault(fault, 0, 5);
+        openGateway(GatewayStart.FIRST_USE).submit(PAYLOAD);
+
+        ports.runUntil(600);
+
+        assertThat(ports.listSentSequences()).isNotEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.nauset.simulator.durable;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.gateway.internal.port.ClusterChannel;
 import org.nauset.gateway.internal.port.ClusterEvent;
@@ -64,6 +65,16 @@ final class ReplayRecorder implements ClusterChannel {
     @Override
     public void sendRows(List<PendingRow> rows) {
         channel.sendRows(rows);
+    }
+
+    @Override
+    public AdmissionLimit getAdmissionLimit() {
+        return channel.getAdmissionLimit();
+    }
+
+    @Override
+    public void setWaitingSubmissions(int waitingCount, long waitedMillis) {
+        channel.setWaitingSubmissions(waitingCount, waitedMillis);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
@@ -274,6 +275,14 @@ class MemorySnapshotTest {
                         Envelope.createUnsigned(header, row.sequence(), List.of(row.payload()), List.of(attributes)));
             }
         }
+
+        @Override
+        public AdmissionLimit getAdmissionLimit() {
+            return AdmissionLimit.NONE;
+        }
+
+        @Override
+        public void setWaitingSubmissions(int waitingCount, long waitedMillis) {}
 
         @Override
         public GatewayStatistics getStatistics() {

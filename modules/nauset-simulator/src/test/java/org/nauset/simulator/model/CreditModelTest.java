@@ -2,18 +2,24 @@ package org.nauset.simulator.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.model.ModelMeasurements.Summary;
 import org.nauset.simulator.model.ModelScenario.Incident;
 import org.nauset.simulator.model.ModelScenario.Network;
+import org.nauset.simulator.model.ModelVariation.Call;
 import org.nauset.simulator.model.ModelVariation.CreditUse;
 import org.nauset.simulator.model.ModelVariation.LiarCredit;
 
-/** Validators and members that abuse credit or know none, and the synchronous call. */
+/** Validators and members that abuse credit or know none, and the calls that accept ahead of credit. */
 class CreditModelTest {
     private static final long PROMISED_P99_MILLIS = 3000;
+    private static final Supplier<Summary> SYNCHRONOUS_BURST =
+            Suppliers.memoize(() -> runScenario(Incident.HEAVY_BURST, ModelVariation.NONE.withCall(Call.SUBMIT)));
 
     @ParameterizedTest
     @EnumSource(names = {"WITHHELD", "MINIMAL"})
@@ -45,10 +51,31 @@ class CreditModelTest {
     }
 
     @Test
-    void synchronousCallKeepsThePromiseAfterTheOnset() {
-        Summary summary = runScenario(Incident.OVERLOAD, ModelVariation.NONE.withSynchronousSubmit());
+    void synchronousCallKeepsThePromiseInASlightOverload() {
+        Summary summary = runScenario(Incident.OVERLOAD, ModelVariation.NONE.withCall(Call.SUBMIT));
+
+        assertThat(summary.windowP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    void synchronousCallKeepsThePromiseAfterAJumpToThreeTimesTheCapacity() {
+        Summary summary = SYNCHRONOUS_BURST.get();
 
         assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+        assertThat(summary.refusedCount()).as("%s", summary).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void synchronousCallKeepsThePromiseDuringAJumpToThreeTimesTheCapacity() {
+        assertThat(SYNCHRONOUS_BURST.get().windowP99Millis()).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    void durableGatewayKeepsThePromiseDuringAJumpToThreeTimesTheCapacity() {
+        assertLatencyWithoutRefusal(
+                runScenario(Incident.HEAVY_BURST, ModelVariation.NONE.withCall(Call.DURABLE_SUBMIT)),
+                PROMISED_P99_MILLIS);
     }
 
     private static void assertLatencyWithoutRefusal(Summary summary, long maxWindowMillis) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.GatewaySettings;
@@ -36,7 +37,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** A production gateway with its application, its ports into the model, and its part of the ledger. */
 final class ModelGateway implements GatewayPorts {
-    private static final Bytes PAYLOAD = Bytes.wrap(new byte[ModelCluster.PAYLOAD_BYTES]);
+    static final Bytes PAYLOAD = Bytes.wrap(new byte[ModelCluster.PAYLOAD_BYTES]);
     private static final Digest PAYLOAD_DIGEST = EntryLeaf.computePayloadDigest(PAYLOAD);
 
     final int memberIndex;
@@ -55,6 +56,9 @@ final class ModelGateway implements GatewayPorts {
     private final BitSet finalSequences = new BitSet();
     /** The application's journal: the submission time of each instruction without a receipt. */
     private final Map<Long, Long> submissionMillis = new HashMap<>();
+
+    /** If it is not null, it takes all instructions, and gateway is closed. */
+    private final @Nullable ModelDurableGateway durableGateway;
 
     private Gateway gateway;
     private long nextOrdinal;
@@ -79,9 +83,16 @@ final class ModelGateway implements GatewayPorts {
                                 .toList()
                         : List.of());
         gateway = openGateway();
+        durableGateway = cluster.scenario.variation().call() == ModelVariation.Call.DURABLE_SUBMIT
+                ? new ModelDurableGateway(this, settings, cluster.measurements)
+                : null;
+        if (durableGateway != null) {
+            gateway.close();
+        }
     }
 
     void restartGateway() {
+        Preconditions.checkState(durableGateway == null, "the model does not restart a durable gateway");
         isRestarting = true;
         gateway.close();
         isRestarting = false;
@@ -91,11 +102,15 @@ final class ModelGateway implements GatewayPorts {
     void submitInstruction() {
         long scheduledMillis = getMillis();
         cluster.measurements.openCount++;
+        if (durableGateway != null) {
+            durableGateway.submitInstruction();
+            return;
+        }
         CompletableFuture<Submission> result;
         try {
             result = cluster.scenario.suppliesSequences()
                     ? CompletableFuture.completedFuture(gateway.submit(nextSequence, PAYLOAD))
-                    : cluster.scenario.variation().submitsSynchronously()
+                    : cluster.scenario.variation().call() == ModelVariation.Call.SUBMIT
                             ? CompletableFuture.completedFuture(gateway.submit(PAYLOAD))
                             : gateway.submitAsync(PAYLOAD);
         } catch (ClientException exception) {

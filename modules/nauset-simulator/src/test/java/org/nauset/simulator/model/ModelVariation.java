@@ -13,10 +13,10 @@ record ModelVariation(
         double processorSlowdown,
         LiarCredit liarCredit,
         CreditUse creditUse,
-        boolean submitsSynchronously,
+        Call call,
         Rounds rounds) {
-    static final ModelVariation NONE =
-            new ModelVariation(Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, false, Rounds.UNSTAGED);
+    static final ModelVariation NONE = new ModelVariation(
+            Incident.NONE, 1, LiarCredit.UNLIMITED, CreditUse.OBSERVED, Call.SUBMIT_ASYNC, Rounds.UNSTAGED);
 
     /**
      * @param stagingCount the rounds between taking an envelope from the queue and the unit that holds it
@@ -30,6 +30,14 @@ record ModelVariation(
         static Rounds createStaged(int incidentMillis, int stallMillis) {
             return new Rounds(3, incidentMillis, stallMillis);
         }
+    }
+
+    /** How the applications pay. */
+    enum Call {
+        SUBMIT_ASYNC,
+        SUBMIT,
+        /** See {@link ModelDurableGateway}. */
+        DURABLE_SUBMIT
     }
 
     /** How a lying validator answers a request for credit. */
@@ -52,27 +60,26 @@ record ModelVariation(
     }
 
     ModelVariation withSecondIncident(Incident incident) {
-        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse, submitsSynchronously, rounds);
+        return new ModelVariation(incident, processorSlowdown, liarCredit, creditUse, call, rounds);
     }
 
     ModelVariation withProcessorSlowdown(double slowdown) {
-        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse, submitsSynchronously, rounds);
+        return new ModelVariation(secondIncident, slowdown, liarCredit, creditUse, call, rounds);
     }
 
     ModelVariation withLiarCredit(LiarCredit credit) {
-        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse, submitsSynchronously, rounds);
+        return new ModelVariation(secondIncident, processorSlowdown, credit, creditUse, call, rounds);
     }
 
     ModelVariation withCreditUse(CreditUse use) {
-        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use, submitsSynchronously, rounds);
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, use, call, rounds);
     }
 
-    ModelVariation withSynchronousSubmit() {
-        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, true, rounds);
+    ModelVariation withCall(Call newCall) {
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, newCall, rounds);
     }
 
     ModelVariation withRounds(Rounds newRounds) {
-        return new ModelVariation(
-                secondIncident, processorSlowdown, liarCredit, creditUse, submitsSynchronously, newRounds);
+        return new ModelVariation(secondIncident, processorSlowdown, liarCredit, creditUse, call, newRounds);
     }
 }

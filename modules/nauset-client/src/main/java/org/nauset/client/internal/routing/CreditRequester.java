@@ -35,6 +35,9 @@ final class CreditRequester {
     /** When a link last lacked credit for an envelope, and an overload was the likely cause. */
     private long exhaustionMillis = ClusterTiming.DISTANT_PAST;
 
+    /** When a link that states a shortage last lacked credit for an envelope. */
+    private long shortageMillis = ClusterTiming.DISTANT_PAST;
+
     private long sendMillis = ClusterTiming.DISTANT_PAST;
 
     CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random, long startMillis) {
@@ -66,6 +69,11 @@ final class CreditRequester {
         return overload.isOverloaded(nowMillis) || nowMillis - exhaustionMillis < CREDIT_VALIDITY_MILLIS;
     }
 
+    /** True shortly after a link has lacked credit, and has stated a shortage of any kind. */
+    boolean hasShortage(long nowMillis) {
+        return nowMillis - shortageMillis < CREDIT_VALIDITY_MILLIS;
+    }
+
     /** Call when the primary renews its standing credit. */
     void clearSuspicion() {
         exhaustionMillis = ClusterTiming.DISTANT_PAST;
@@ -84,6 +92,9 @@ final class CreditRequester {
         if (!credit.hasCredit()
                 && (credit.findStatement(minMillis) == Credit.Supply.OVERLOADED || isSurge(nowMillis))) {
             exhaustionMillis = nowMillis;
+        }
+        if (!credit.hasCredit() && !credit.isStanding() && credit.findStatement(minMillis) != null) {
+            shortageMillis = nowMillis;
         }
         // A validator withdraws standing credit only in reply to a request, and an overload reaches all at once.
         credit.isNeeded = !credit.hasCredit()

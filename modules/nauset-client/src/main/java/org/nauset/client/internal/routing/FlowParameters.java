@@ -6,7 +6,7 @@ public final class FlowParameters {
     public static final long ADMISSION_MILLIS = 1000;
 
     /** The same under overload, in which validators need longer. */
-    static final long OVERLOAD_ADMISSION_MILLIS = 600;
+    public static final long OVERLOAD_ADMISSION_MILLIS = 600;
 
     /** Without an overload, an instruction waits this long for admission, which outlasts a restart of the cluster. */
     public static final long MAX_ADMISSION_MILLIS = 30_000;
@@ -65,7 +65,16 @@ public final class FlowParameters {
     /** The same if only its backlog shows the overload. The delay may then be in no queue, and a lower limit would only cost throughput. */
     static final long BACKLOG_LATENCY_MILLIS = 2500;
 
-    /** Added to that limit, so that a rate can grow from zero. */
+    /** Under overload, a gateway that accepts ahead of credit keeps this much of its send rate waiting for it. */
+    static final long OVERLOAD_QUEUE_MILLIS = 500;
+
+    /** The same while an overload is not yet known, in which the send rate still includes the standing credit. */
+    static final long ONSET_QUEUE_MILLIS = 125;
+
+    /** A gateway knows an overload within this time of a shortage of credit. A longer one is a pause, whose backlog it accepts. */
+    public static final long MAX_ONSET_MILLIS = 3000;
+
+    /** Added to those limits, so that a rate can grow from zero. */
     static final int MIN_IN_FLIGHT_COUNT = 4;
 
     /** Under overload, instructions are collected for this long, because a request costs as much CPU time as ten of them. */

@@ -32,6 +32,7 @@ final class OpenEnvelopes {
     private long sizeBytes;
     private long queuedCost;
     private long instructionCount;
+    private long unsentInstructionCount;
     private long resentCount;
 
     /** Ignores an envelope whose first sequence number already starts an open one, which makes it a repeat. */
@@ -42,6 +43,7 @@ final class OpenEnvelopes {
             newestSequence = Math.max(newestSequence, envelope.getFirstSequence());
             sizeBytes += routed.getSizeBytes();
             instructionCount += routed.getInstructionCount();
+            unsentInstructionCount += routed.getInstructionCount();
         }
     }
 
@@ -63,6 +65,7 @@ final class OpenEnvelopes {
         setQueued(routed, false);
         sizeBytes -= routed.getSizeBytes();
         instructionCount -= routed.getInstructionCount();
+        unsentInstructionCount -= routed.wasSent ? 0 : routed.getInstructionCount();
         return routed;
     }
 
@@ -90,6 +93,11 @@ final class OpenEnvelopes {
 
     long getInstructionCount() {
         return instructionCount;
+    }
+
+    /** The part of {@link #getInstructionCount} that no link has had. */
+    long getUnsentInstructionCount() {
+        return unsentInstructionCount;
     }
 
     long getQueuedCost() {
@@ -149,6 +157,7 @@ final class OpenEnvelopes {
             resentCount++;
         } else {
             envelope.wasSent = true;
+            unsentInstructionCount -= envelope.getInstructionCount();
             envelope.startMillis = nowMillis;
         }
     }

@@ -33,6 +33,8 @@ final class OverloadMonitor {
     private long referenceCount = Long.MAX_VALUE;
 
     private long growthMillis;
+    /** The part of growthMillis in which no backlog was expected. */
+    private long unexpectedGrowthMillis;
 
     boolean isOverloaded(long nowMillis) {
         return nowMillis < Math.max(claimEndMillis, growthEndMillis);
@@ -137,10 +139,14 @@ final class OverloadMonitor {
         if (!isExcessive || backlogCount < referenceCount) {
             referenceCount = isExcessive ? backlogCount : Long.MAX_VALUE;
             growthMillis = 0;
+            unexpectedGrowthMillis = 0;
             return;
         }
-        growthMillis += Math.min(previousGapMillis, receiptGapMillis);
-        if (ageMillis > PROMISED_LATENCY_MILLIS && growthMillis >= BACKLOG_GROWTH_MILLIS * (expectsBacklog ? 3 : 1)) {
+        long countedMillis = Math.min(previousGapMillis, receiptGapMillis);
+        growthMillis += countedMillis;
+        unexpectedGrowthMillis += expectsBacklog ? 0 : countedMillis;
+        if (ageMillis > PROMISED_LATENCY_MILLIS
+                && (unexpectedGrowthMillis >= BACKLOG_GROWTH_MILLIS || growthMillis >= 3 * BACKLOG_GROWTH_MILLIS)) {
             growthEndMillis = nowMillis + OVERLOAD_HOLD_MILLIS;
         }
     }

@@ -67,6 +67,7 @@ public final class Router {
     private final OpenEnvelopes envelopes = new OpenEnvelopes();
     private final SlidingCounter envelopesPerSecond = new SlidingCounter(4, 250);
     private final SlidingCounter instructionsPerSecond = new SlidingCounter(4, 250);
+    private final SlidingCounter firstSendsPerSecond = new SlidingCounter(8, 125);
     private final LinkPool pool;
     private final LinkSelector selector;
     private final LossDetector lossDetector;
@@ -79,6 +80,7 @@ public final class Router {
     private WaitingInstructions waiting = WaitingInstructions.NONE;
     private ValidatorDirectory directory;
     private boolean hasHadReadyLink;
+    private long suspensionEndMillis = Long.MIN_VALUE;
     private @Nullable HistoryCheck historyCheck;
     /** From a link's PRUNED until a link delivers a receipt. */
     private @Nullable RetentionSearch retentionSearch;
@@ -114,6 +116,11 @@ public final class Router {
         waiting = instructions;
     }
 
+    /** No envelope is signed or sent before endMillis. It replaces the previous call's time. */
+    public void suspendSending(long endMillis) {
+        suspensionEndMillis = endMillis;
+    }
+
     /** Call for what the application submits, whether it is accepted yet or not. */
     public void recordArrivals(long cost, long nowMillis) {
         requester.recordArrival(cost, nowMillis);
@@ -126,6 +133,40 @@ public final class Router {
     /** How many instructions the owner may have open. It must refuse further ones. Integer.MAX_VALUE unless there is an overload. */
     public int computeInFlightLimit(long nowMillis) {
         return overload.computeInFlightLimit(nowMillis);
+    }
+
+    /**
+     * How many instructions the owner may accept ahead of credit, beyond those of the open envelopes. It is negative if too many wait
+     * already, and follows the rate at which the links have taken instructions.
+     */
+    public long computeUnsentAllowance(long nowMillis) {
+        long queueMillis =
+                (isOverloaded(nowMillis) ? FlowParameters.OVERLOAD_QUEUE_MILLIS : FlowParameters.ONSET_QUEUE_MILLIS)
+                        + timing.getShortageBatchMillis();
+        return FlowParameters.MIN_IN_FLIGHT_COUNT
+                + firstSendsPerSecond.getSum(nowMillis) * queueMillis / 1000
+                - envelopes.getUnsentInstructionCount();
+    }
+
+    /** True if an envelope waits for a link. */
+    public boolean hasQueuedEnvelope() {
+        return envelopes.peekQueued() != null;
+    }
+
+    /** The instructions of the open envelopes. */
+    public long getOpenInstructionCount() {
+        return envelopes.getInstructionCount();
+    }
+
+    /**
+     * True if a surge or a suspicion meets a shortage of credit, until an envelope has waited too long for the onset of an overload. Instructions that
+     * wait for admission extend the surge.
+     */
+    public boolean mayBeOverloadOnset(long nowMillis) {
+        RoutedEnvelope next = envelopes.peekQueued();
+        return requester.hasShortage(nowMillis)
+                && (requester.isSurge(nowMillis) || requester.suspectsOverload(nowMillis) || waiting.getCount() > 0)
+                && (next == null || nowMillis - next.addedMillis < FlowParameters.MAX_ONSET_MILLIS);
     }
 
     /** How long to collect the instructions of the next request. */
@@ -206,6 +247,7 @@ public final class Router {
         }
         long checkMillis = historyCheck == null ? Long.MAX_VALUE : historyCheck.runStep(nowMillis);
         checkMillis = Math.min(checkMillis, advanceRetentionSearch(nowMillis));
+        checkMillis = nowMillis < suspensionEndMillis ? Math.min(checkMillis, suspensionEndMillis) : checkMillis;
         long waitedMillis = Math.min(
                 Math.max(getWaitedMillis(nowMillis), getHistoryWaitedMillis(nowMillis)),
                 nowMillis - timing.getOutageEndMillis());
@@ -417,7 +459,9 @@ public final class Router {
     }
 
     private boolean needsLink() {
-        return envelopes.peekQueued() != null || (waiting.canAdmit() && !sender.isSigningLate(ports.getMillis()));
+        long nowMillis = ports.getMillis();
+        return nowMillis >= suspensionEndMillis
+                && (envelopes.peekQueued() != null || (waiting.canAdmit() && !sender.isSigningLate(nowMillis)));
     }
 
     /** Call after the links have taken their envelopes. Returns when to call it again. */
@@ -490,6 +534,7 @@ public final class Router {
     }
 
     private void sendCopy(RoutedEnvelope envelope, Link link, boolean isHedge, long nowMillis) {
+        firstSendsPerSecond.addCount(envelope.wasSent ? 0 : envelope.getInstructionCount(), nowMillis);
         envelopes.sendCopy(envelope, link, isHedge, nowMillis);
         requester.recordSend(nowMillis);
 
@@ -519,7 +564,10 @@ public final class Router {
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
         }
-        if (!hasHadReadyLink || waitedMillis >= timeoutMillis || (historyCheck != null && historyCheck.needsLink())) {
+        if (!hasHadReadyLink
+                || ports.getMillis() < suspensionEndMillis
+                || waitedMillis >= timeoutMillis
+                || (historyCheck != null && historyCheck.needsLink())) {
             return LinkPool.Demand.FAILOVER;
         }
         return timing.isAfterOutage(ports.getMillis()) ? LinkPool.Demand.POSTPONED : LinkPool.Demand.NONE;

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster orders 1,000 instructions per second, and no validator knows credit. Times are simulated. */
 class OverloadMonitorTest {
@@ -54,9 +53,7 @@ class OverloadMonitorTest {
         assertThat(computeLimit()).isLessThan(arrivalMillis.size());
     }
 
-    /** A known issue: the recovery counts as growth, although this backlog is constant from the end of the pause. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void backlogOfAPauseCausesNoRefusalWhenTheRecoveryEnds() {
         offerLoad(1, 5000);
         for (long endMillis = nowMillis + 6000; nowMillis < endMillis; nowMillis++) {

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.nauset.client.ClientException;
 import org.nauset.client.Delivery;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.client.gateway.SessionChannel;
 import org.nauset.gateway.internal.port.ClusterChannel;
@@ -84,6 +85,16 @@ public final class ClientClusterChannel implements ClusterChannel {
     }
 
     @Override
+    public AdmissionLimit getAdmissionLimit() {
+        return channel.getAdmissionLimit();
+    }
+
+    @Override
+    public void setWaitingSubmissions(int waitingCount, long waitedMillis) {
+        channel.setWaitingInstructions(waitingCount, waitedMillis);
+    }
+
+    @Override
     public GatewayStatistics getStatistics() {
         return channel.getStatistics();
     }
@@ -142,6 +153,11 @@ public final class ClientClusterChannel implements ClusterChannel {
         @Override
         public void handleSessionId(SessionId sessionId) {
             queueEvent(new ClusterEvent.SessionReported(sessionId));
+        }
+
+        @Override
+        public void handleAdmissionChange() {
+            wakeUpHandler.run();
         }
 
         @Override

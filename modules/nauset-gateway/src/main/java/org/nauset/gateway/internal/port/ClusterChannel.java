@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.port;
 
 import java.util.List;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.protocol.envelope.SessionId;
 
@@ -24,6 +25,12 @@ public interface ClusterChannel extends AutoCloseable {
      * rows, and keeps them within the sequence window.
      */
     void sendRows(List<PendingRow> rows);
+
+    /** A change wakes the instance while it reports waiting submissions. */
+    AdmissionLimit getAdmissionLimit();
+
+    /** Reports the submissions that wait for a higher limit. waitedMillis is the age of the oldest. */
+    void setWaitingSubmissions(int waitingCount, long waitedMillis);
 
     GatewayStatistics getStatistics();
 

@@ -28,6 +28,12 @@ public final class GatewayStateMachine implements AutoCloseable {
     /** The longest time between two steps, which also serve as the heartbeat and as retries. */
     public static final long STEP_INTERVAL_MILLIS = 250;
 
+    /** Of the new requests of one step. It may take as many again from those that have waited for credit. */
+    public static final int MAX_STEP_REQUEST_COUNT = 2048;
+
+    /** Even on a slow link, a step must end before its session counts as suspended, and before a standby takes the journal. */
+    public static final int MAX_STEP_PAYLOAD_BYTES = 4 << 20;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(GatewayStateMachine.class);
 
     private final InstanceContext context;

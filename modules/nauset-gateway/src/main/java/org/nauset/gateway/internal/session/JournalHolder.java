@@ -3,6 +3,7 @@ package org.nauset.gateway.internal.session;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.gateway.DurableStatus;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.internal.port.ClusterChannel;
@@ -44,6 +45,7 @@ final class JournalHolder implements AutoCloseable {
     private final SessionOpener opener;
     private final SuspensionDetector suspensionDetector;
     private final ConflictingRequests conflictingRequests;
+    private final WaitingRequests waitingRequests;
     private final Runnable wakeUpHandler;
     private final PrunedRangeReader prunedRangeReader;
     private final OversizedRows oversizedRows;
@@ -83,6 +85,7 @@ final class JournalHolder implements AutoCloseable {
         oversizedRows = new OversizedRows(context, table);
         suspensionDetector = new SuspensionDetector(context.clock());
         conflictingRequests = new ConflictingRequests(context.clock(), table);
+        waitingRequests = new WaitingRequests(context.clock());
         publishedHeight = context.getVerifiedHeight();
         progressMillis = context.clock().getMonotonicMillis();
         advanceMillis = progressMillis;
@@ -118,16 +121,20 @@ final class JournalHolder implements AutoCloseable {
         boolean hasMorePrunedReceipts = state != SessionState.OPENING && prunedRangeReader.runStep();
         records.writeChanges();
 
-        RequestBatch batch = new RequestBatch(context, records, table, conflictingRequests, state, createStatus());
-        batch.applyRequests(journal, requests);
+        RequestBatch batch =
+                new RequestBatch(context, records, table, conflictingRequests, waitingRequests, state, createStatus());
+        batch.applyRequests(
+                journal, requests, state == SessionState.OPEN ? channel.getAdmissionLimit() : AdmissionLimit.NONE);
         SessionOpener.Attempt attempt = state == SessionState.OPENING ? opener.prepareAttempt() : null;
         records.commitChanges();
         if (!checkSuspension()) {
             sendEnvelopes(attempt, maySendRows);
         }
         batch.sendReplies();
+        boolean hasDueRequest = waitingRequests.finishStep();
+        channel.setWaitingSubmissions(waitingRequests.getCount(), waitingRequests.computeWaitedMillis());
         publishHeight(/* hasReceipt= */ records.getNextOrdinal() != firstOrdinal);
-        return events.size() == maxEventCount || hasMorePrunedReceipts;
+        return events.size() == maxEventCount || hasMorePrunedReceipts || hasDueRequest;
     }
 
     DurableStatus createStatus() {
@@ -171,6 +178,7 @@ final class JournalHolder implements AutoCloseable {
         String message = "this instance no longer holds the journal; the instruction may still become final";
         table.listKeys().forEach(pending -> pending.failWaiters(message));
         conflictingRequests.refuseRequests(message);
+        waitingRequests.refuseRequests(message);
     }
 
     private void handleEvent(ClusterEvent event) throws JournalException {

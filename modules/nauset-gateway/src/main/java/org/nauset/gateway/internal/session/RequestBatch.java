@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientException;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.Outcome;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.DurableStatus;
@@ -28,9 +29,9 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** G4 and G5: the requests of one transaction, in the order of their arrival. */
 final class RequestBatch {
-    private static final long MAX_PENDING_PAYLOAD_BYTES = 64 << 20;
+    static final long MAX_PENDING_PAYLOAD_BYTES = 64 << 20;
     /** The numbers from the oldest pending row on: 3 s at 10,000 keys per second. */
-    private static final int MAX_PENDING_SPAN = 32_768;
+    static final int MAX_PENDING_SPAN = 32_768;
 
     /** Callers repeat their pending keys within this time after a conversion, which confirms them. */
     private static final long CONFIRMATION_TIMEOUT_MILLIS = 60_000;
@@ -39,6 +40,7 @@ final class RequestBatch {
     private final KeyRecords records;
     private final PendingTable table;
     private final ConflictingRequests conflictingRequests;
+    private final WaitingRequests waitingRequests;
     private final SessionState state;
     private final DurableStatus status;
     private final long retentionStartMillis;
@@ -55,25 +57,30 @@ final class RequestBatch {
             KeyRecords records,
             PendingTable table,
             ConflictingRequests conflictingRequests,
+            WaitingRequests waitingRequests,
             SessionState state,
             DurableStatus status) {
         this.context = context;
         this.records = records;
         this.table = table;
         this.conflictingRequests = conflictingRequests;
+        this.waitingRequests = waitingRequests;
         this.state = state;
         this.status = status;
         retentionStartMillis = records.getRetention().computeStartMillis();
     }
 
     /** @param journal must have all changes of the records */
-    void applyRequests(HeldJournal journal, List<Request> newRequests) throws JournalException {
+    void applyRequests(HeldJournal journal, List<Request> newRequests, AdmissionLimit limit) throws JournalException {
         List<Request> requests = conflictingRequests.listDecidedRequests();
+        requests.addAll(waitingRequests.takeAdmittedRequests(limit, records.getNextSequence()));
+        int admittedCount = requests.size();
         requests.addAll(newRequests);
         readOutcomes(journal, requests);
-        for (Request request : requests) {
+        for (int index = 0; index < requests.size(); index++) {
+            Request request = requests.get(index);
             try {
-                applyRequest(journal, request);
+                applyRequest(journal, request, /* isAdmitted= */ index < admittedCount);
             } catch (ClientException
                     | AmbiguousKeyException
                     | KeyConflictException
@@ -129,7 +136,11 @@ final class RequestBatch {
                 request.key(), request.kind() == Request.Kind.SUBMIT ? request.payload() : null);
     }
 
-    private void applyRequest(HeldJournal journal, Request request) throws JournalException {
+    private void applyRequest(HeldJournal journal, Request request, boolean isAdmitted) throws JournalException {
+        if (!isAdmitted && waitingRequests.hasKey(request.getKeyDigest())) {
+            waitingRequests.addRequest(request);
+            return;
+        }
         PendingKey pending = table.findKey(request.getKeyDigest());
         if (pending != null) {
             applyToPendingKey(request, pending);
@@ -148,7 +159,7 @@ final class RequestBatch {
             checkHistoryIsRead();
             throw createSimilarKeyError(request, similar);
         } else {
-            applyToUnknownKey(request);
+            applyToUnknownKey(request, isAdmitted);
         }
     }
 
@@ -169,7 +180,7 @@ final class RequestBatch {
                         pending.addWaiter(request)));
     }
 
-    private void applyToUnknownKey(Request request) {
+    private void applyToUnknownKey(Request request, boolean isAdmitted) {
         checkAllKeysAreKnown(request);
         if (request.kind() != Request.Kind.SUBMIT) {
             replies.add(() -> denyAfterConfirmation(request));
@@ -184,7 +195,7 @@ final class RequestBatch {
             int sealingBytes = request.submittedPayload().getLength() - payloadBytes;
             replies.add(() -> refuseAfterConfirmation(
                     context, payloadBytes, sealingBytes, request.addressing(), request.reply()));
-        } else {
+        } else if (isAdmitted || waitingRequests.tryAdmitSubmission(request, records.getNextSequence())) {
             checkCapacity();
             applyToPendingKey(request, records.addPendingKey(request));
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.gateway.internal.migration.EpochHistory;
 import org.nauset.gateway.internal.port.HeldJournal;
@@ -107,6 +108,15 @@ class Format3JournalTest {
 
         assertThat(journal.getState()).isEqualTo(JournalState.createEmpty(0));
         assertThat(journal.readPendingRows()).isEqualTo(createPendingRows());
+    }
+
+    /** A known issue: format 3 stores only the newest of the ordinals behind its refusal, and not which of them were pruned. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void requestsThePrunedReceiptsOfAStoredRefusalAgain() throws Exception {
+        restoreDump("refusing.sql", "");
+
+        assertThat(SampleRows.retakeJournal(port).getState().prunedRanges()).isNotEmpty();
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.gateway.AmbiguousKeyException;
 import org.nauset.gateway.internal.journal.JournalContext;
 import org.nauset.gateway.internal.journal.MemoryJournalPort;
@@ -87,6 +88,20 @@ class KeyReuseTest extends ScriptedFixture {
                     .isEqualTo(pendingReceipt);
         }
         payKey(second, "new", "pay");
+    }
+
+    /** A known issue: each receipt of the retention may be the key's outcome, and no validator finds one by its key. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void emptyJournalAcceptsANewKeyBeforeItsReplayHasEnded() {
+        first.openSession();
+        IntStream.range(0, 100).forEach(index -> payKey(first, "earlier-" + index, "pay"));
+        ScriptedInstance second = createInstance(new MemoryDatabase());
+        ledger.orderSession(second.attemptSession());
+
+        second.readReceipts(50);
+
+        assertThat(second.submit("new", "pay")).isCompleted();
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nauset.client.gateway.AdmissionLimit;
 import org.nauset.client.gateway.GatewayStatistics;
 import org.nauset.gateway.DurableStatus.Phase;
 import org.nauset.gateway.DurableSubmission;
@@ -46,6 +47,8 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     long wallOffsetMillis;
     boolean isIsolated;
     boolean isAwaitingCredit;
+    AdmissionLimit admissionLimit = AdmissionLimit.NONE;
+    int waitingCount;
     boolean hasStartedWithSessions;
     /** Replaces the result of confirmCommittee, unless it is null. */
     @Nullable
@@ -194,6 +197,16 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     public void sendRows(List<PendingRow> rows) {
         // No envelope has that ordinal.
         rows.forEach(row -> sentRows.add(row.withMinOrdinal(PendingRow.UNKNOWN_ORDINAL)));
+    }
+
+    @Override
+    public AdmissionLimit getAdmissionLimit() {
+        return admissionLimit;
+    }
+
+    @Override
+    public void setWaitingSubmissions(int count, long waitedMillis) {
+        waitingCount = count;
     }
 
     @Override

@@ -1,0 +1,62 @@
+# Acceptance ahead of credit
+
+This continues [credit.md](credit.md), and replaces item 4 of [batch-interval.md](batch-interval.md#what-remains) for the durable gateway.
+
+## Problem
+
+`submitAsync` numbers an instruction only against credit. `submit` and the durable gateway accepted everything until the gateway knew of an overload, which takes about 1.6 s, and then 2 s of their
+receipts. Neither the lab nor the model had measured them at three times the capacity. The lab now has `submits_synchronously`, and the model a `SessionChannel` with the durable gateway's rule.
+
+All model figures are the p99 of the worst 10 s in seconds, for 64 validators. *Jump* adds equal rates to the gateways, and *Zipf* multiplies their rates, so that one gateway offers about 30 times its member's share.
+
+| Before, seed 1 | Jump to 3× | After its first 10 s | Zipf, 3× |
+|---|---|---|---|
+| `submitAsync` | 2.0 | 1.7 | |
+| `submit` | 5.8 | 3.2 | over 30 |
+| Durable | 6.2 | | |
+
+So `submit` missed the promise not only at the onset. Two seconds of receipts in flight leave about 0.9 s for the wait for a grant on average, and far more at a heavy member.
+
+## Decision
+
+1. **Under overload, a gateway keeps at most 500 ms of its own send rate unsent.** That bounds the wait for credit directly.
+2. **The durable gateway lets new keys wait before their commit** while an overload may be beginning: a link has lacked credit and stated a shortage, in a surge or with a claim of overload. It then keeps 125 ms unsent.
+   The waiting keys count towards the verdict, and get `OVERLOADED` if it comes. After 3 s without one the shortage is a pause, and they are accepted as before.
+3. That allowance doubles with each flush that finds enough credit, so the rule cannot hold back a burst that the cluster takes.
+
+Known keys are answered at once, and requests for a waiting key keep their order.
+
+| Step, for the durable gateway | Jump, by seed | Zipf |
+|---|---|---|
+| 500 ms unsent in every stated shortage | 3.13 | 4.21 |
+| 250 ms before the verdict | 2.81 | 2.90 |
+| Only in a surge | 2.82, and 3.02 after unrelated changes | 2.99 |
+| 125 ms, with the doubling | 2.85, 3.25, 3.11 | 2.77, 2.61, 2.94 |
+| **Also after a claim of overload** | 2.76, 2.89, 2.69, 2.79 | 2.52 |
+| In every shortage, not kept | Seeds 2 and 3: 2.92, 2.79 | |
+
+The fourth row passed by its seed. Most of its late payments belonged to the busiest gateways, for which the added load was no surge.
+With the rule of the third row, slow rounds, a pause, a power loss and files gave the same figures as without any, and the loss of a large member's validator 0.54 against 0.52 s.
+
+On real processes, four validators ordered about 1,100 payments of 2,000 bytes a second, and one durable gateway on SQLite raised its rate from 20/s for 10 s. These runs lack the fifth row's change.
+
+| Offered | Without the rules: p50, p99 (ms) | Without the doubling | With both |
+|---|---|---|---|
+| 700/s, twice | 575, 862; 598, 855 | 668, 888; 688, 880 | 645, 844; 645, 883 |
+| 3,300/s | 1,844, 2,435; 13,677 accepted | 896, 1,219; 11,401 | 893, 1,276; 11,159 |
+
+**Costs.** A burst's median rises by about 50 ms. A new key can wait 3 s for its 202 if a surge meets a pause. Liars that claim an overload while rounds take 700 ms cause 321 refusals of about 44,000, against 115 with
+the fourth row's rule. No run on hosts had durable gateways.
+
+## The onset of `submit` remains
+
+It takes 5.3 s after the change, and 2.1 s from 10 s on. An earlier verdict does not reach 3 s:
+
+| In a surge, `submit` also refuses after | Jump |
+|---|---|
+| No such rule (750 ms unsent) | 5.45 |
+| Two claims, and a wait of 200 ms | 5.02 |
+| One claim, and a wait of 100 ms (500 ms unsent) | 4.38 |
+
+None was kept, because each lets one or two liars refuse a file. Validators tell a member that it exceeds its share only after blocks or a wait of 1 s have shown that, and by then the gateways have accepted 2.5 s of the capacity.
+A call that answers at once cannot tell the first second of an overload from a file that the cluster would take, and the manual promises that it accepts such a file. It could block instead, but the manual also promises that it does not.

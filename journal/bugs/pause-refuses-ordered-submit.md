@@ -1,0 +1,14 @@
+# The backlog of a pause counted as an overload when the recovery ended
+
+**Found by** an independent test of release 0.4.0, with four ordered gateways at half of the capacity.
+
+**How it showed.** From 7 to 17 s after a pause of 6 s, `submit` threw `OVERLOADED`.
+
+**Cause.** The backlog drained slowly, because probes had halved every window; an earlier change to the probes had already made the reproduction pass. `OverloadMonitor` also counted the recovery as growth,
+and only raised its threshold meanwhile. When the recovery ended, the lower threshold was exceeded at once.
+
+**Fix.** Time in which a backlog is expected counts only towards the higher threshold. Restarting the count was rejected, because a link that alternates between `SCARCE` and standing credit would restart it for ever.
+
+**Cost.** An overload that only the backlog shows is noticed up to 3.5 s later, if it follows a disruption.
+
+**Test.** `OverloadMonitorTest.backlogOfAPauseCausesNoRefusalWhenTheRecoveryEnds`.

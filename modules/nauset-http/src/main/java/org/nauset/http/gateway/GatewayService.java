@@ -23,14 +23,17 @@ public final class GatewayService implements HttpService {
         this(
                 gateway,
                 logsOutcomes,
-                new BodyBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE, System::nanoTime));
+                new BodyBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BODY_BYTE, System::nanoTime),
+                SealingExecutor.createWithThreadPool());
     }
 
-    GatewayService(DurableGateway gateway, boolean logsOutcomes, BodyBudget bodyBudget) {
+    GatewayService(
+            DurableGateway gateway, boolean logsOutcomes, BodyBudget bodyBudget, SealingExecutor sealingExecutor) {
         this.gateway = gateway;
         instructionRoute = new Route(
                 InstructionResource.METHODS,
-                new InstructionResource(gateway, logsOutcomes ? new OutcomeLog(gateway) : null, bodyBudget));
+                new InstructionResource(
+                        gateway, logsOutcomes ? new OutcomeLog(gateway) : null, bodyBudget, sealingExecutor));
     }
 
     @Override

@@ -59,8 +59,11 @@ final class InstructionResource implements HttpService.Resource {
     private final @Nullable OutcomeLog log;
     private final Semaphore oversizedBodyPermits = new Semaphore(MAX_OVERSIZED_BODY_COUNT);
     private final BodyBudget bodyBudget;
+    private final SealingExecutor sealingExecutor;
 
-    InstructionResource(DurableGateway gateway, @Nullable OutcomeLog log, BodyBudget bodyBudget) {
+    InstructionResource(
+            DurableGateway gateway, @Nullable OutcomeLog log, BodyBudget bodyBudget, SealingExecutor sealingExecutor) {
+        this.sealingExecutor = sealingExecutor;
         this.bodyBudget = bodyBudget;
         this.gateway = gateway;
         this.log = log;
@@ -129,7 +132,9 @@ final class InstructionResource implements HttpService.Resource {
                 throw new HttpRefusalException(HttpStatus.BAD_REQUEST_400, String.valueOf(exception.getMessage()));
             }
             body.lowerLimit(gateway.getMaxPayloadBytes(instruction));
-            return gateway.submitToNames(key, instruction, recipientList);
+            return isSealed
+                    ? sealingExecutor.runSubmission(() -> gateway.submitToNames(key, instruction, recipientList))
+                    : gateway.submitToNames(key, instruction, recipientList);
         };
         CompletableFuture<Set<Integer>> resolution = gateway.resolveRecipients(recipientList);
         return resolution.isDone()

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.client.ClientContext;
@@ -72,6 +73,33 @@ class InstructionResourceTest {
         }
     }
 
+    /** Each reading of the executor's clock is 1 s after the previous one, so every sealing has waited too long. */
+    @Test
+    void sealingBacklogRefusesOnlySealedPayments(@TempDir Path directory) throws Exception {
+        AtomicLong nanoClock = new AtomicLong();
+        try (FakeCluster cluster = new FakeCluster(4, 1);
+                DurableGateway gateway = DurableGateway.open(
+                        cluster.getContext(),
+                        cluster.getGatewayCredentials(0),
+                        GatewaySettings.DEFAULTS,
+                        JournalSettings.createForSqlite(directory.resolve("journal.sqlite")));
+                HttpServer server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 16);
+                HttpClient client = HttpClient.newHttpClient()) {
+            cluster.getLedger().certifiesEmptyBlocks = true;
+            GatewayService service = new GatewayService(
+                    gateway,
+                    false,
+                    new BodyBudget(1 << 20, System::nanoTime),
+                    new SealingExecutor(Runnable::run, () -> nanoClock.addAndGet(TimeUnit.SECONDS.toNanos(1))));
+            server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(directory)));
+            FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
+            String url = server.getUrl() + "/v1/instructions/k0?wait_seconds=60&recipients=index:1&sealed=";
+
+            assertThat(sendPayment(client, directory, url + true).statusCode()).isEqualTo(429);
+            assertThat(sendPayment(client, directory, url + false).statusCode()).isEqualTo(200);
+        }
+    }
+
     /** The first process pays member 2 under the name that member 1 had. The second has no epoch file, and reaches no validator. */
     @Test
     void nameOfAnUnconfirmedEpochGivesNeitherAPaymentNorAConflict(@TempDir Path directory) throws Exception {
@@ -108,20 +136,24 @@ class InstructionResourceTest {
             }
             List<HttpResponse<String>> replies = new ArrayList<>();
             for (String payment : payments) {
-                replies.add(client.send(
-                        HttpRequest.newBuilder(URI.create(server.getUrl() + "/v1/instructions/"
-                                        + payment.replace("/", "?sealed=false&wait_seconds=60&recipients=")))
-                                .header(
-                                        "Authorization",
-                                        "Bearer "
-                                                + Files.readString(directory.resolve("token"))
-                                                        .strip())
-                                .PUT(HttpRequest.BodyPublishers.ofString("pay 1"))
-                                .build(),
-                        HttpResponse.BodyHandlers.ofString()));
+                replies.add(sendPayment(
+                        client,
+                        directory,
+                        server.getUrl() + "/v1/instructions/"
+                                + payment.replace("/", "?sealed=false&wait_seconds=60&recipients=")));
             }
             return replies;
         }
+    }
+
+    private static HttpResponse<String> sendPayment(HttpClient client, Path directory, String url) throws Exception {
+        String token = Files.readString(directory.resolve("token")).strip();
+        return client.send(
+                HttpRequest.newBuilder(URI.create(url))
+                        .header("Authorization", "Bearer " + token)
+                        .PUT(HttpRequest.BodyPublishers.ofString("pay 1"))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
     }
 
     /** What a copy of the gateway's process would sign under the same number. */

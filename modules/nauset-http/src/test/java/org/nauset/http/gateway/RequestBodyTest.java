@@ -59,7 +59,12 @@ class RequestBodyTest {
         token = Files.readString(directory.resolve("token")).strip();
         server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 64);
         server.startServing(new ServiceHandler(
-                new GatewayService(gateway, false, new BodyBudget(MAX_BODY_BYTES, this::readNanoClock)), tokens));
+                new GatewayService(
+                        gateway,
+                        false,
+                        new BodyBudget(MAX_BODY_BYTES, this::readNanoClock),
+                        SealingExecutor.createWithThreadPool()),
+                tokens));
         FakeCluster.waitUntil(() -> gateway.getStatus().phase() == DurableStatus.Phase.ACTIVE);
     }
 

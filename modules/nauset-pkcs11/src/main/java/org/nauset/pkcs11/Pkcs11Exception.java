@@ -6,10 +6,8 @@ import java.util.Map;
 final class Pkcs11Exception extends RuntimeException {
     static final long GENERAL_ERROR = 0x05;
     static final long ENCRYPTED_DATA_INVALID = 0x40;
-    static final long OBJECT_HANDLE_INVALID = 0x82;
     static final long PIN_INCORRECT = 0xA0;
     static final long USER_ALREADY_LOGGED_IN = 0x100;
-    static final long BUFFER_TOO_SMALL = 0x150;
     static final long ALREADY_INITIALIZED = 0x191;
 
     private static final long serialVersionUID = 1L;

@@ -1,14 +1,11 @@
 package org.nauset.pkcs11;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
@@ -104,36 +101,12 @@ public final class Pkcs11Hsm implements Hsm {
     }
 
     @Override
-    public List<String> listWrappingKeyLabels(KeyUri.Token token) {
-        SessionPool pool = SessionPool.getPool(token);
-        // Each operation has a timeout, and the token may hold any number of other applications' keys.
-        return Arrays.stream(
-                        pool.<long[]>runOperation(session -> session.findObjects(Template.selectAllWrappingKeys())))
-                .boxed()
-                .flatMap(key -> pool.runOperation(session -> Stream.ofNullable(readLabel(session, key))))
-                .toList();
-    }
-
-    @Override
     public void destroyWrappingKey(KeyUri uri) {
         runOperation(uri, session -> {
             long[] keys = session.findObjects(Template.selectWrappingKey(uri));
             Arrays.stream(keys).forEach(session::destroyObject);
             return keys.length;
         });
-    }
-
-    /** Returns null for a long label, which another application has chosen, and for a key that is gone. */
-    private static @Nullable String readLabel(Session session, long object) {
-        try {
-            return new String(session.readAttribute(object, Attribute.LABEL), StandardCharsets.UTF_8);
-        } catch (Pkcs11Exception exception) {
-            if (exception.getCode() == Pkcs11Exception.BUFFER_TOO_SMALL
-                    || exception.getCode() == Pkcs11Exception.OBJECT_HANDLE_INVALID) {
-                return null;
-            }
-            throw exception;
-        }
     }
 
     private static <T> T runOperation(KeyUri uri, Function<Session, T> operation) {

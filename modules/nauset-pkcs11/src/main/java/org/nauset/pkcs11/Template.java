@@ -23,14 +23,10 @@ final class Template {
 
     private final Map<Attribute, byte[]> values = new EnumMap<>(Attribute.class);
 
-    private Template(long objectClass, long keyType) {
+    private Template(long objectClass, long keyType, KeyUri uri) {
         setNumber(Attribute.CLASS, objectClass);
         setNumber(Attribute.KEY_TYPE, keyType);
         setFlag(Attribute.TOKEN, true);
-    }
-
-    private Template(long objectClass, long keyType, KeyUri uri) {
-        this(objectClass, keyType);
         if (uri.label() != null) {
             setBytes(Attribute.LABEL, uri.label().getBytes(StandardCharsets.UTF_8));
         }
@@ -49,10 +45,6 @@ final class Template {
 
     static Template selectWrappingKey(KeyUri uri) {
         return new Template(CKO_SECRET_KEY, CKK_AES, uri);
-    }
-
-    static Template selectAllWrappingKeys() {
-        return new Template(CKO_SECRET_KEY, CKK_AES);
     }
 
     /** The key needs a login, cannot be exported, and imports no other key. */

@@ -323,16 +323,6 @@ class Pkcs11HsmTest {
     }
 
     @Test
-    void listsTheWrappingKeysOfOneScope() {
-        SecretWrapper wrapper = new SecretWrapper(uri, "scope-1");
-        wrapper.wrapSecret("group", "shares", Bytes.wrap(SEED));
-        new SecretWrapper(uri, "scope-10").wrapSecret("other", "shares", Bytes.wrap(SEED));
-        hsm.wrapSecret(uri.withLabel("x".repeat(300)), MESSAGE, SEED);
-
-        assertThat(wrapper.listKeyNames()).containsExactly("group");
-    }
-
-    @Test
     void generalErrorOfTheHsmIsNoDamageOfTheSecret() throws Throwable {
         byte[] wrapped = hsm.wrapSecret(uri, MESSAGE, SEED);
         AtomicInteger failureCount = new AtomicInteger(1);

@@ -1,5 +1,6 @@
 package org.nauset.consensus.epoch;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,9 +24,11 @@ import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.resharing.ChangeDriver;
 import org.nauset.consensus.resharing.ChangePorts;
+import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.ChangeState;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.StartRecord;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Member;
 
@@ -167,7 +170,9 @@ final class EpochSession implements TaskRunner {
                 && getNumber() > 0
                 && (chain.getCertifiedHeight() > epoch.startHeight() || isRemovedFrom(epoch.committee()))) {
             isErasureRequested = true;
-            runWhenDurable(driver::eraseEarlierEpochs);
+            List<EpochProof> proofs = context.proofs().getChain().getProofs();
+            runWhenDurable(() ->
+                    driver.eraseEarlierEpochs(number -> EpochSecrets.computeFinalCounter(proofs.get(number - 1))));
         }
         return Math.min(deadlineMillis, driver.runStep());
     }

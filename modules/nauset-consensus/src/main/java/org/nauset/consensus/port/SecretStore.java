@@ -1,7 +1,7 @@
 package org.nauset.consensus.port;
 
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.crypto.SigningKey;
@@ -26,8 +26,8 @@ public interface SecretStore {
     /** Erases the genesis shares, which are kept outside this store, unless epoch uses them. */
     default void eraseGenesisShares(Epoch epoch) {}
 
-    /** Destroys the keys in an HSM that wrap no stored value, and whose group name is obsolete. */
-    default void destroyUnusedKeys(Predicate<String> isObsoleteGroup) {}
+    /** Destroys the keys of these groups in an HSM, unless they wrap a stored value. */
+    default void destroyUnusedKeys(Stream<String> groupNames) {}
 
     /** Returns the key in an HSM that a stored value names, or null if there is none. */
     default @Nullable SigningKey findReferencedKey(Bytes reference) {

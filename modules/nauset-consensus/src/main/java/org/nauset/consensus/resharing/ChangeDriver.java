@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +128,8 @@ public final class ChangeDriver {
     }
 
     /** Call once a checkpoint of this epoch is durable. Until then the previous epoch's shares may be needed again. */
-    public void eraseEarlierEpochs() {
-        queueErasure(OwnJob.ERASE_EARLIER_EPOCHS, () -> secrets.eraseEarlierEpochs(epoch, ownIndex));
+    public void eraseEarlierEpochs(IntToLongFunction finalCounters) {
+        queueErasure(OwnJob.ERASE_EARLIER_EPOCHS, () -> secrets.eraseEarlierEpochs(epoch, ownIndex, finalCounters));
     }
 
     public void handleMessage(int senderIndex, ResharingMessage message) {

@@ -3,9 +3,12 @@ package org.nauset.consensus.resharing;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.SignatureSchemes;
@@ -34,13 +37,12 @@ public final class EpochSecrets {
     private static final String EPOCH_CHECKSUM_NAME = "entered-epoch-checksum";
 
     private static final int DEALER_SEED_BYTES = 32;
+    private static final String SEED_ITEM = "seed";
     private static final String SHARES_ITEM = "shares";
     private static final Pattern VALIDATOR_KEY_NAME = Pattern.compile("validator-([0-9a-f]{64})");
 
     /** The groups are the epoch that an attempt would start, its counter, and the item. */
     private static final Pattern ATTEMPT_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-(\\d{1,18})-(.+)");
-
-    private static final Pattern ATTEMPT_GROUP_NAME = Pattern.compile("epoch-(\\d{1,10})-attempt-.+");
 
     private final SecretStore store;
     private final SignatureSchemes schemes;
@@ -59,13 +61,13 @@ public final class EpochSecrets {
 
         /** The seed is durable before its first use, so that the dealer repeats the same dealing after a restart. */
         Bytes loadDealerSeed() {
-            Bytes seed = store.readSecret(prefix + "seed");
+            Bytes seed = store.readSecret(prefix + SEED_ITEM);
             // Anyone could compute the dealings of a truncated or zeroed seed, and from them the dealer's share.
             if (seed == null
                     || seed.getLength() != DEALER_SEED_BYTES
                     || seed.equals(Bytes.wrap(new byte[DEALER_SEED_BYTES]))) {
                 seed = store.generateSeed();
-                store.writeSecret(prefix + "seed", seed);
+                store.writeSecret(prefix + SEED_ITEM, seed);
             }
             return seed;
         }
@@ -245,8 +247,12 @@ public final class EpochSecrets {
         eraseItems(item -> item.epoch == nextEpoch && item.counter < counter);
     }
 
-    /** Erases everything up to epoch, except the member's shares in it. */
-    public void eraseEarlierEpochs(Epoch epoch, int memberIndex) {
+    /**
+     * Erases everything up to epoch, except the member's shares in it.
+     *
+     * @param finalCounters by epoch number, the result of {@link #computeFinalCounter}
+     */
+    public void eraseEarlierEpochs(Epoch epoch, int memberIndex, IntToLongFunction finalCounters) {
         SharePair current = findShares(epoch, memberIndex);
         eraseItems(item -> item.epoch <= epoch.getNumber()
                 && readShares(item).filter(shares -> shares.equals(current)).isEmpty());
@@ -261,10 +267,17 @@ public final class EpochSecrets {
                         .mapToLong(AttemptItem::epoch)
                         .min()
                         .orElse(0);
-        store.destroyUnusedKeys(groupName -> {
-            Matcher match = ATTEMPT_GROUP_NAME.matcher(groupName);
-            return match.matches() && Long.parseLong(match.group(1)) <= sharesEpoch;
-        });
+        // The names are derived, because a listing would read the label of every other application's key in the token.
+        store.destroyUnusedKeys(IntStream.rangeClosed(1, Math.toIntExact(sharesEpoch))
+                .boxed()
+                .flatMap(number -> LongStream.rangeClosed(1, finalCounters.applyAsLong(number))
+                        .mapToObj(counter -> formatAttemptPrefix(number, counter)))
+                .flatMap(prefix -> Stream.of(getGroupName(prefix + SEED_ITEM), getGroupName(prefix + SHARES_ITEM))));
+    }
+
+    /** The counter of the attempt that has started the epoch of proof. All earlier attempts have lower ones. */
+    public static long computeFinalCounter(EpochProof proof) {
+        return proof.start().createReadyRecord(proof.keys()).counter();
     }
 
     /** True if the secret belongs to an attempt that has ended in chain, and holds no shares of its newest epoch. */
@@ -275,7 +288,7 @@ public final class EpochSecrets {
             return false;
         }
         for (EpochProof proof : chain.getProofs().reversed()) {
-            long counter = proof.start().createReadyRecord(proof.keys()).counter();
+            long counter = computeFinalCounter(proof);
             if (secretName.equals(formatAttemptPrefix(proof.getEpochNumber(), counter) + SHARES_ITEM)) {
                 return false;
             } else if (!proof.start().proposal().keepsShares()) {

@@ -1,7 +1,6 @@
 package org.nauset.protocol.key;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +47,6 @@ public interface Hsm {
 
     /** @throws ConfigException if the token lacks the key, or if wrappedSecret or associatedData has changed */
     byte[] unwrapSecret(KeyUri.Token token, byte[] associatedData, byte[] wrappedSecret);
-
-    /** The labels of all AES keys in the token. */
-    List<String> listWrappingKeyLabels(KeyUri.Token token);
 
     /** Destroys the AES keys of that name, if any. */
     void destroyWrappingKey(KeyUri uri);

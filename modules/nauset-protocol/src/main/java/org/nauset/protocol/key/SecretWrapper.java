@@ -3,7 +3,6 @@ package org.nauset.protocol.key;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.file.ConfigException;
@@ -69,17 +68,6 @@ public record SecretWrapper(@Nullable KeyUri uri, String scope) {
                             + ". Restore the file or its key; if a later change has replaced it, delete the file",
                     exception);
         }
-    }
-
-    /** The names of this scope's wrapping keys. */
-    public List<String> listKeyNames() {
-        String prefix = formatLabel("");
-        return uri == null
-                ? List.of()
-                : Hsm.loadImplementation().listWrappingKeyLabels(uri.token()).stream()
-                        .filter(label -> label.startsWith(prefix))
-                        .map(label -> label.substring(prefix.length()))
-                        .toList();
     }
 
     /** Makes every copy of the secrets that keyName has wrapped useless. */

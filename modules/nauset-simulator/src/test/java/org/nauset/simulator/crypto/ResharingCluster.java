@@ -190,7 +190,7 @@ final class ResharingCluster {
             epoch = new Epoch(epoch.clusterId(), state.getStart().proposal().committee(), ready.keys(), 0, 0);
             state = ChangeState.INITIAL;
             nodes.forEach(Node::restartProcess);
-            nodes.forEach(node -> node.driver.eraseEarlierEpochs());
+            nodes.forEach(node -> node.driver.eraseEarlierEpochs(_ -> 1));
         }
     }
 

@@ -203,7 +203,7 @@ class ResharingTest {
         List<String> names = getNode(0).store.listNames();
         cluster.state = earlier;
         getNode(0).restartProcess();
-        getNode(0).driver.eraseEarlierEpochs();
+        getNode(0).driver.eraseEarlierEpochs(_ -> 1);
         cluster.runForMillis(100);
         assertThat(getNode(0).store.listNames()).isEqualTo(names).contains("epoch-1-attempt-2-shares");
     }

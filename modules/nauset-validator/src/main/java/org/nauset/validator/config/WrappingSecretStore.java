@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.port.SecretStoreException;
@@ -45,6 +46,9 @@ public final class WrappingSecretStore implements SecretStore {
 
     /** By label, for an outage of the HSM, during which the validator must still enter an epoch. */
     private final Map<String, SigningKey> foundKeys = new ConcurrentHashMap<>();
+
+    /** The unused groups whose key this process has searched for. Their attempts have ended, so none gets a new key. */
+    private final Set<String> destroyedGroupNames = ConcurrentHashMap.newKeySet();
 
     WrappingSecretStore(Path directory, SecretWrapper wrapper, GenesisShareFiles genesisFiles) {
         this.genesisFiles = genesisFiles;
@@ -194,13 +198,15 @@ public final class WrappingSecretStore implements SecretStore {
     }
 
     @Override
-    public void destroyUnusedKeys(Predicate<String> isObsoleteGroup) {
-        List<String> groupNames = callHsm(wrapper::listKeyNames);
+    public void destroyUnusedKeys(Stream<String> groupNames) {
         Set<String> usedGroupNames =
                 listSecretNames().stream().map(EpochSecrets::getGroupName).collect(Collectors.toSet());
-        runInHsm(() -> groupNames.stream()
-                .filter(name -> isObsoleteGroup.test(name) && !usedGroupNames.contains(name))
-                .forEach(wrapper::destroyKey));
+        runInHsm(() -> groupNames
+                .filter(name -> !usedGroupNames.contains(name) && !destroyedGroupNames.contains(name))
+                .forEach(name -> {
+                    wrapper.destroyKey(name);
+                    destroyedGroupNames.add(name);
+                }));
     }
 
     @Override

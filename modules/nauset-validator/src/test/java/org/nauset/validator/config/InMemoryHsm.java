@@ -2,7 +2,6 @@ package org.nauset.validator.config;
 
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,11 +60,6 @@ public final class InMemoryHsm implements Hsm {
                 .map(secrets -> secrets.get(handle))
                 .findFirst()
                 .orElseThrow(() -> new ConfigException("the token lacks the wrapping key"));
-    }
-
-    @Override
-    public List<String> listWrappingKeyLabels(KeyUri.Token token) {
-        return List.copyOf(openToken(token).secretsByKeyLabel.keySet());
     }
 
     @Override

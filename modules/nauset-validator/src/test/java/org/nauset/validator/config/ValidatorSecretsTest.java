@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,10 +51,10 @@ class ValidatorSecretsTest {
     void erasesTheGenesisSharesOnlyInAnEpochWithOtherShares() throws IOException {
         Path target = Files.move(directory.resolve("keys/beacon-share.key"), directory.resolve("target"));
         Files.createSymbolicLink(directory.resolve("keys/beacon-share.key"), target);
-        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(1, SampleChange.EPOCH.keys()), 1);
+        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(1, SampleChange.EPOCH.keys()), 1, _ -> 3);
         assertThat(readCredentials().genesisShares()).isNotNull();
 
-        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(2, createNewKeys()), 1);
+        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(2, createNewKeys()), 1, _ -> 3);
 
         assertThat(directory.resolve("keys")).isDirectoryNotContaining("glob:**share*");
         assertThat(target).doesNotExist();
@@ -67,17 +68,19 @@ class ValidatorSecretsTest {
         otherWrapper.wrapSecret("epoch-1-attempt-1-shares", "lost", SEED);
         wrapper.wrapSecret("epoch-1-attempt-1-shares", "lost", SEED);
         wrapper.wrapSecret("epoch-1-attempt-1", "lost", SEED);
+        wrapper.wrapSecret("epoch-1-attempt-3", "lost", SEED);
 
-        createSecrets(credentials).eraseEarlierEpochs(createEpoch(1, createNewKeys()), 1);
-        assertThat(wrapper.listKeyNames()).containsExactlyInAnyOrder("epoch-1-attempt-1-shares", "epoch-1-attempt-1");
+        createSecrets(credentials).eraseEarlierEpochs(createEpoch(1, createNewKeys()), 1, _ -> 3);
+        assertThat(listKeyNames(wrapper))
+                .containsExactlyInAnyOrder("epoch-1-attempt-1-shares", "epoch-1-attempt-1", "epoch-1-attempt-3");
 
         credentials.secretStore().writeSecret("epoch-2-attempt-1-shares", encodeNewShares());
         wrapper.wrapSecret("epoch-3-attempt-1-shares", "copy of the kept shares", SEED);
-        createSecrets(credentials).eraseEarlierEpochs(createEpoch(3, createNewKeys()), 1);
+        createSecrets(credentials).eraseEarlierEpochs(createEpoch(3, createNewKeys()), 1, _ -> 3);
 
-        assertThat(wrapper.listKeyNames())
+        assertThat(listKeyNames(wrapper))
                 .containsExactlyInAnyOrder("epoch-2-attempt-1-shares", "epoch-3-attempt-1-shares");
-        assertThat(otherWrapper.listKeyNames()).hasSize(1);
+        assertThat(listKeyNames(otherWrapper)).hasSize(1);
     }
 
     @Test
@@ -141,6 +144,14 @@ class ValidatorSecretsTest {
         assertThat(store.findLostSecret(laterEpoch)).contains("epoch-1-attempt-1-shares");
         InMemoryHsm.getState(uri.token()).isOffline = true;
         assertThat(store.findLostSecret(laterEpoch)).isNull();
+    }
+
+    private List<String> listKeyNames(SecretWrapper wrapper) {
+        String prefix = wrapper.formatLabel("");
+        return InMemoryHsm.getState(uri.token()).secretsByKeyLabel.keySet().stream()
+                .filter(label -> label.startsWith(prefix))
+                .map(label -> label.substring(prefix.length()))
+                .toList();
     }
 
     private ValidatorCredentials moveIntoHsm() throws IOException {

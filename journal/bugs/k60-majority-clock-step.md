@@ -31,3 +31,5 @@ Restarting a majority of the validators ends that at once. A validator logs a wa
 
 **Tests.** `BlockTimeTest.correctedJumpOfAMajorityExpiresNoFutureDeadline`, which was an expected failure, and `stepOfAllClocksMovesBlockTimeAheadByAtMostAMinuteAndItsDuration` failed without the fix. Three more guard the design points.
 `EpochChangeTest.changeKeepsABlockTimeThatWrongClocksHaveAdvanced` now restarts its validators to advance block time by a day; its assertions are unchanged.
+
+**On real processes,** all four clocks were a year ahead for 5 s. 13 s after the correction, block time led by 51.1 to 51.6 s, and the p99 of the run was 407 ms. That was one run, without a comparison.

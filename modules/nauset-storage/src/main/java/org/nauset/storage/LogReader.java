@@ -1,5 +1,6 @@
 package org.nauset.storage;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.BadSectorDisk;
 import org.nauset.storage.disk.Disk;
+import org.nauset.storage.disk.RemoteReadException;
+import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.LogDirectory;
 import org.nauset.storage.file.StoreFiles;
@@ -30,6 +33,7 @@ import org.nauset.storage.index.EntryKey;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.RetainedRange;
 import org.nauset.storage.object.BucketDisk;
+import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.object.ObjectStorage;
 import org.nauset.storage.offline.OfflineDirectory;
 import org.nauset.storage.offline.OfflineLog;
@@ -148,6 +152,13 @@ public final class LogReader {
                     .reduce(lastFileHeight, Math::max);
         }
         return storedHeights;
+    }
+
+    /** The stored heights within range. It reads no table of a block file outside of it. */
+    public LongRanges readStoredHeights(LongRanges range) {
+        LongRanges skippedHeights = LongRanges.from(1).subtract(range);
+        return readHeights(listArchives(), readHeights(logDirectories, skippedHeights))
+                .intersect(range);
     }
 
     /** Returns null if the block is not stored. Its content matches its header; the checkpoint's signature is unchecked. */
@@ -293,6 +304,16 @@ public final class LogReader {
     }
 
     private static StorageException createException(Disk disk, Exception cause) {
-        return new StorageException("cannot read directory=" + disk + ": " + cause.getMessage(), cause);
+        String message = "cannot read directory=" + disk + ": " + cause.getMessage();
+        boolean isOutage = !hasCause(cause, ObjectDamageException.class)
+                && (hasCause(cause, RemoteReadException.class)
+                        || (disk instanceof BucketDisk
+                                && cause instanceof IOException
+                                && !hasCause(cause, DamageException.class)));
+        return isOutage ? new ObjectStoreOutageException(message, cause) : new StorageException(message, cause);
+    }
+
+    private static boolean hasCause(Exception exception, Class<? extends Exception> type) {
+        return Throwables.getCausalChain(exception).stream().anyMatch(type::isInstance);
     }
 }

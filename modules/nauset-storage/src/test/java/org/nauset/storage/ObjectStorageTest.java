@@ -411,4 +411,36 @@ class ObjectStorageTest extends ObjectStorageTestBase {
         assertReadableOffline(openReader(dataDisk), 305);
         assertReadableOffline(openReader(dataDisk, archiveDisk), 305);
     }
+
+    @Test
+    void outageOfTheStoreIsNoDamageOffline() throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, createDisk("copy"));
+        LogStore.initializeArchive(copySettings);
+        LogReader reader = openReader();
+        ArchiveImport archiveImport = new ArchiveImport(copySettings, reader, _ -> true);
+        assertThat(archiveImport.readFileNumbers().contains(2)).isTrue();
+
+        for (Fault fault : List.of(Fault.ABSENT, Fault.FAILS_READS)) {
+            objectStore.fault = fault;
+            assertThatThrownBy(() -> reader.readBlock(25)).isInstanceOf(ObjectStoreOutageException.class);
+            assertThatThrownBy(() -> archiveImport.importFile(2)).hasMessageContaining("repeat the import");
+        }
+
+        objectStore.fault = Fault.FLIPS_READS;
+        assertThatThrownBy(() -> reader.readBlock(35)).isExactlyInstanceOf(StorageException.class);
+    }
+
+    @Test
+    void offlineReaderOfARangeReadsNoOtherFilesTable() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        LogReader reader = openReader();
+        objectStore.readCount = 0;
+
+        assertThat(reader.readStoredHeights(LongRanges.of(25, 32))).isEqualTo(LongRanges.of(25, 32));
+
+        assertThat(objectStore.readCount).as("reads for 2 of 30 files").isLessThan(15);
+    }
 }

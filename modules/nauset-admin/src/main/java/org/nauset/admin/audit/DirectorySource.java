@@ -24,6 +24,7 @@ import org.nauset.protocol.epoch.EpochChain;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.protocol.unit.ForkProof;
 import org.nauset.storage.LogReader;
+import org.nauset.storage.ObjectStoreOutageException;
 import org.nauset.storage.StorageException;
 import org.nauset.validator.config.ObjectStorages;
 
@@ -150,6 +151,9 @@ public final class DirectorySource implements ValidatorSource {
             block.checkpoint().verifySignature(cluster.getSigningContext(), cluster.getCheckpointKey());
             return new ValidBlock(
                     height, block.getHeader(), block.records().stream().anyMatch(ReadyRecord.class::isInstance));
+        } catch (ObjectStoreOutageException outage) {
+            throw new CommandException(
+                    "the blocks from height=" + height + " on are unchecked: " + outage.getMessage(), outage);
         } catch (StorageException | MalformedException e) {
             return new InvalidBlock(height, String.valueOf(e.getMessage()));
         }

@@ -10,6 +10,7 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.storage.LogReader;
+import org.nauset.storage.ObjectStoreOutageException;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.MountedDisk;
@@ -137,9 +138,11 @@ public final class ArchiveImport {
         }
     }
 
-    private @Nullable CertifiedBlock readOfferedBlock(long height) {
+    private @Nullable CertifiedBlock readOfferedBlock(long height) throws IOException {
         try {
             return filterBlock(source.readBlock(height));
+        } catch (ObjectStoreOutageException outage) {
+            throw new IOException("repeat the import when the object store answers: " + outage.getMessage(), outage);
         } catch (StorageException unreadableBlock) {
             return null;
         }

@@ -21,12 +21,10 @@ import org.nauset.validator.config.ObjectStorages;
 final class StoredSource implements ExportSource {
     private final ReceiptVerifier verifier;
     private final LogReader reader;
-    private final LongRanges heights;
 
     StoredSource(Genesis genesis, List<Path> directories) {
         verifier = new ReceiptVerifier(genesis);
         reader = ObjectStorages.openReader(genesis, directories);
-        heights = reader.readStoredHeights();
     }
 
     @Override
@@ -36,6 +34,7 @@ final class StoredSource implements ExportSource {
 
     @Override
     public long findEndPosition() {
+        LongRanges heights = reader.readStoredHeights();
         long nextHeight = Math.max(0, heights.getLast()) + 1;
         if (heights.isEmpty() || nextHeight <= reader.readLastExpectedHeight()) {
             throw new CommandException("the end of the order is unknown, because the blocks from height=" + nextHeight
@@ -46,6 +45,11 @@ final class StoredSource implements ExportSource {
 
     @Override
     public long findEndPosition(long sufficientPosition) {
+        // The last block is found only by reading every file's table.
+        if (sufficientPosition > 0 && reader.findBlock(sufficientPosition - 1) != null) {
+            return sufficientPosition;
+        }
+        LongRanges heights = reader.readStoredHeights();
         return heights.isEmpty()
                 ? 0
                 : readCheckpoint(heights.getLast()).header().getEndPosition();
@@ -53,7 +57,8 @@ final class StoredSource implements ExportSource {
 
     @Override
     public long findPosition(Instant time) {
-        TimeSearch search = TimeSearch.searchBlocks(heights, this::readCheckpoint, BlockTimes.roundUpToMillis(time));
+        TimeSearch search = TimeSearch.searchBlocks(
+                reader.readStoredHeights(), this::readCheckpoint, BlockTimes.roundUpToMillis(time));
         if (search.later() == null) {
             throw new CommandException("the stored blocks end before time=" + time);
         }
@@ -65,7 +70,7 @@ final class StoredSource implements ExportSource {
 
     @Override
     public Stream<Supplier<EntryBlock>> readBlocks(long firstPosition, long endPosition) {
-        return heights.intersect(LongRanges.of(findHeight(firstPosition), findHeight(endPosition - 1)))
+        return reader.readStoredHeights(LongRanges.of(findHeight(firstPosition), findHeight(endPosition - 1)))
                 .streamValues()
                 .mapToObj(height -> () -> readEntries(height));
     }

@@ -88,6 +88,7 @@ public final class ConfirmedParents implements ParentPolicy {
     private final PayloadPacer unstagedPacer;
     private final Deque<UnstagedUnit> pacedUnits = new ArrayDeque<>();
     private final StagingMode mode;
+    private final AbandonedUnits abandonedUnits;
     private final StagedPayloads payloads;
     private final StagingLimits limits;
     private final LinkableUnits linkableUnits;
@@ -115,6 +116,7 @@ public final class ConfirmedParents implements ParentPolicy {
         unitPacer = PayloadPacer.createForVotes(context, registry, callbacks::isChecking);
         unstagedPacer = PayloadPacer.createForUnstagedUnits(context, registry);
         mode = new StagingMode(context, graph);
+        abandonedUnits = new AbandonedUnits(context.getValidatorCount(), graph);
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
@@ -152,6 +154,11 @@ public final class ConfirmedParents implements ParentPolicy {
                 new UnitState(unit, new UnitSize(unit.getPayloadBytes(), unit.getEnvelopeCount()), false, false);
         PayloadCost cost = PayloadCost.computeForUnit(unit);
         mode.recordAdmittedUnit(unit);
+        int creator = unit.getReference().creator();
+        // A forker's variants have a quota of their own.
+        if (abandonedUnits.recordUnit(unit, limits.isSmall(cost)) && !callbacks.isFaulty(creator)) {
+            mode.recordAbandonedUnit(creator);
+        }
         if (limits.isSmall(cost) || unit.isCertified()) {
             linkableUnits.addUnit(state);
             callbacks.handleReleasedUnit(unit, false);

@@ -25,6 +25,9 @@ final class PayloadSlot {
     /** The creator has sent a payload, so it gets no vote for another. */
     boolean isReceived;
 
+    /** The creator has sent a header for this slot. */
+    boolean hasCreatorsHeader;
+
     /** The digest of a payload whose signatures this validator has all found valid. */
     @Nullable
     Digest checkedDigest;

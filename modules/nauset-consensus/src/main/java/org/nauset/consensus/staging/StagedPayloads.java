@@ -404,10 +404,14 @@ public final class StagedPayloads {
     }
 
     private void completeUnit(int peer, StagedUnit message, VerifiedPayload payload) {
-        VerifiedUnit unit = decoder.completeUnit(peer, message, payload);
+        PayloadSlot slot = slots.findSlot(message.key().round(), message.key().creator());
+        boolean isCharged = true;
+        if (slot != null && peer == slot.creator) {
+            isCharged = slot.hasCreatorsHeader;
+            slot.hasCreatorsHeader = true;
+        }
+        VerifiedUnit unit = decoder.completeUnit(peer, message, payload, isCharged);
         if (unit != null) {
-            PayloadSlot slot =
-                    slots.findSlot(message.key().round(), message.key().creator());
             if (slot != null && slot.hasPayload(message.key().digestPrefix())) {
                 slots.recordReceivedUnit(slot, message.header());
             }

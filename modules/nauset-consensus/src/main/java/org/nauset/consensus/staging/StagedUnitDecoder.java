@@ -64,12 +64,16 @@ final class StagedUnitDecoder {
         }
     }
 
-    /** Returns null unless staged, with the message's clock lead, has the digest in its header. */
+    /**
+     * Returns null unless staged, with the message's clock lead, has the digest in its header.
+     *
+     * @param isCharged false for the first header of a slot from its creator, which has sent the payload too
+     */
     @Nullable
-    VerifiedUnit completeUnit(int peer, StagedUnit message, VerifiedPayload staged) {
+    VerifiedUnit completeUnit(int peer, StagedUnit message, VerifiedPayload staged, boolean isCharged) {
         VerifiedPayload payload = staged;
         if (message.clockLeadMillis() != 0
-                && server.tryChargePeer(peer, staged.encoded().getLength())) {
+                && (!isCharged || server.tryChargePeer(peer, staged.encoded().getLength()))) {
             payload = VerifiedPayload.parse(
                     UnitPayload.replaceClockLead(staged.encoded(), message.clockLeadMillis()), committee);
         }

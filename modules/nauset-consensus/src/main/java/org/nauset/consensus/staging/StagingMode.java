@@ -51,7 +51,7 @@ public final class StagingMode {
     /** And so much more, per validator. */
     private static final long MAX_RELAY_DEBT_BYTES = 32 << 10;
 
-    /** A peer that needs older units lags, which is no evidence of withholding. */
+    /** A peer that needs older, certified units lags, which is no evidence of withholding. */
     private static final int RECENT_ROUND_COUNT = 4;
 
     /** It takes more units to cause a demand. The last recipients of an honest creator's large unit fetch it too. */
@@ -116,7 +116,11 @@ public final class StagingMode {
     }
 
     public void handleDemand(StagingDemand demand) {
+        boolean wasActive = isActive();
         extendDemand(demand.endRound());
+        if (!wasActive && isActive()) {
+            LOGGER.info("a peer demands staging; payloads are staged until endRound={}", endRound);
+        }
     }
 
     public void handlePeerConnected(int peer) {
@@ -128,6 +132,12 @@ public final class StagingMode {
     /** Unstaged units have exceeded what the pacer passes. */
     public void recordExcessVolume() {
         demandStaging("units exceed what the pacer passes");
+    }
+
+    /** The newest unit of creator does not link one of its payloads. */
+    public void recordAbandonedUnit(int creator) {
+        demandStaging("a validator does not link its own units");
+        recordSuspect(creator);
     }
 
     /** A unit of creator was part of that excess, so it gets no grace round. */
@@ -147,7 +157,7 @@ public final class StagingMode {
     public void recordRelayedUnit(int peer, AdmittedUnit unit, int copyCount, boolean isReported) {
         UnitReference reference = unit.getReference();
         int creator = reference.creator();
-        if (reference.round() < graph.getQuorumRound() - RECENT_ROUND_COUNT
+        if ((unit.isCertified() && reference.round() < graph.getQuorumRound() - RECENT_ROUND_COUNT)
                 || graph.getNewestRound(peer) < graph.getQuorumRound() - CURRENT_PEER_ROUNDS
                 || creator == context.getOwnIndex()) {
             return;

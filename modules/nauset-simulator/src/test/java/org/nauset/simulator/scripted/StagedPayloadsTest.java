@@ -195,6 +195,22 @@ class StagedPayloadsTest {
         assertThat(isOrdered(unit)).isTrue();
     }
 
+    /** Hashing the payloads again, with that lead, exceeds what a peer's other headers may cost. */
+    @Test
+    void busyCreatorWhoseClockIsAheadNeedsNoFetch() {
+        startCluster(script -> script.maxUnitBytes = 2 << 20);
+        cluster.getValidator(0).setWallOffsetMillis(3000);
+
+        for (int count = 0; count < 20; count++) {
+            IntStream.range(0, 12).forEach(_ -> cluster.submitEnvelope(0, signFullEnvelope()));
+            cluster.runFor(50);
+        }
+        cluster.runFor(1000);
+
+        assertAllFinal();
+        assertThat(countFetches()).isZero();
+    }
+
     /** Every header without a lead would make its recipient hash that payload again, uncharged. */
     @Test
     void payloadWithAClockLeadIsMalformed() {

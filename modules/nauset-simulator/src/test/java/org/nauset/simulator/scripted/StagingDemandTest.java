@@ -15,6 +15,7 @@ import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.Unit;
 import org.nauset.protocol.unit.UnitPayload;
@@ -181,6 +182,21 @@ class StagingDemandTest {
 
         assertThat(cluster.getEventCount("staged_units")).isPositive();
         assertThat(cluster.getStatus(1).nextPosition()).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void payloadThatItsCreatorsNewestUnitDoesNotLinkCausesADemand(boolean arrivesLast) {
+        startCluster(script -> script.byzantineIndexes = List.of(6));
+        ByzantinePeer liar = cluster.getByzantinePeer(6);
+        cluster.waitForHeight(6);
+        UnitMessage large = signLargeUnit(liar);
+        UnitMessage newest = liar.signUnit(cluster.pauseRounds(), Bytes.EMPTY);
+
+        (arrivesLast ? List.of(newest, large) : List.of(large, newest)).forEach(unit -> liar.network.send(0, unit));
+        cluster.runFor(100);
+
+        assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
     }
 
     /** A validator drops the messages of its first connections while it is two epochs behind. */

@@ -30,7 +30,9 @@ import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
@@ -58,8 +60,14 @@ public final class S3ObjectStore implements ObjectStore {
         }
     }
 
-    /** For a connection, each read from it, and a whole GET of one frame. */
+    /** For a connection, each read from it, and a whole GET of one frame that has the link to itself. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Up to about 20 frames share the link: 16 read-aheads, and those that callers wait for. */
+    private static final Duration MAX_READ_DURATION = REQUEST_TIMEOUT.multipliedBy(20);
+
+    /** A frame table or a probe, which meets REQUEST_TIMEOUT also on a shared link. */
+    private static final int MAX_SMALL_READ_BYTES = 16 << 10;
 
     private static final int MAX_ATTEMPT_COUNT = 2;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -81,6 +89,10 @@ public final class S3ObjectStore implements ObjectStore {
     private final Supplier<S3Client> uploadClient;
 
     private final Supplier<AwsCredentials> credentials;
+    private final SharedLinkTimer readTimer = new SharedLinkTimer(REQUEST_TIMEOUT);
+
+    /** Each part has its own baseTimeout, so parts pass a link that is too slow for timeoutPerMebibyte. */
+    private volatile boolean hasUploadTimedOut;
 
     /** Checks the credentials file. It is read again every ten seconds, so a rotation needs no restart. */
     public S3ObjectStore(S3Config config) {
@@ -98,21 +110,15 @@ public final class S3ObjectStore implements ObjectStore {
 
     @Override
     public Bytes readRange(String key, long offset, int length) throws IOException {
-        try {
+        try (SharedLinkTimer.Request timedRequest = readTimer.startRequest()) {
             return client.get()
                     .getObject(
                             request -> request.bucket(config.bucket())
                                     .key(config.keyPrefix() + key)
-                                    .range("bytes=" + offset + "-" + (offset + length - 1)),
-                            (_, body) -> {
-                                byte[] content = new byte[length];
-                                int readBytes = body.readNBytes(content, 0, length);
-                                if (body.read() >= 0) {
-                                    body.abort();
-                                    throw new IOException("the response exceeds the requested length=" + length);
-                                }
-                                return Bytes.wrap(content).slice(0, readBytes);
-                            });
+                                    .range("bytes=" + offset + "-" + (offset + length - 1))
+                                    .overrideConfiguration(override -> override.apiCallTimeout(
+                                            length > MAX_SMALL_READ_BYTES ? MAX_READ_DURATION : REQUEST_TIMEOUT)),
+                            (_, body) -> readBody(body, length, timedRequest));
         } catch (NoSuchKeyException exception) {
             throw new ObjectDamageException(key, "is missing");
         } catch (RuntimeException exception) {
@@ -126,7 +132,7 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public void putObject(String key, long sizeBytes, Bytes md5, Supplier<InputStream> content) throws IOException {
         try {
-            if (sizeBytes > uploadLimits.maxSingleBytes()) {
+            if (sizeBytes > (hasUploadTimedOut ? uploadLimits.partBytes() : uploadLimits.maxSingleBytes())) {
                 uploadParts(config.keyPrefix() + key, sizeBytes, content);
                 return;
             }
@@ -140,6 +146,9 @@ public final class S3ObjectStore implements ObjectStore {
                                             override.apiCallTimeout(uploadLimits.computeTimeout(sizeBytes))),
                             RequestBody.fromContentProvider(content::get, sizeBytes, "application/zstd"));
         } catch (RuntimeException exception) {
+            if (exception instanceof ApiCallTimeoutException) {
+                hasUploadTimedOut = true;
+            }
             throw createFailure("PUT", exception);
         }
     }
@@ -179,6 +188,26 @@ public final class S3ObjectStore implements ObjectStore {
     @Override
     public String toString() {
         return config.formatUrl();
+    }
+
+    private static Bytes readBody(AbortableInputStream body, int length, SharedLinkTimer.Request timedRequest)
+            throws IOException {
+        // The last byte detects a response that ignores the range.
+        byte[] content = new byte[length + 1];
+        int totalBytes = 0;
+        try {
+            for (int readBytes; (readBytes = body.read(content, totalBytes, content.length - totalBytes)) >= 0; ) {
+                totalBytes += readBytes;
+                if (totalBytes > length) {
+                    throw new IOException("the response exceeds the requested length=" + length);
+                }
+                timedRequest.checkTimeout();
+            }
+        } catch (IOException exception) {
+            body.abort();
+            throw exception;
+        }
+        return Bytes.wrap(content).slice(0, totalBytes);
     }
 
     /** The object appears only when its last part is stored. */

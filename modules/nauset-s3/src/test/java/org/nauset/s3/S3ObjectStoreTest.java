@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -19,8 +20,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -121,6 +127,50 @@ class S3ObjectStoreTest {
         });
 
         assertThatThrownBy(() -> store.readRange("key", 0, 5)).isExactlyInstanceOf(IOException.class);
+    }
+
+    /** Five responses take 7 s together, so each would have taken 1.4 s alone. */
+    @Test
+    void readsThatShareASlowLinkOutlastTheTimeoutOfOne() throws Exception {
+        S3ObjectStore store = createStore(exchange -> sendSlowResponse(exchange, 70));
+        Callable<Integer> read = () -> store.readRange("key", 0, 1 << 20).getLength();
+
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Integer> length : executor.invokeAll(Collections.nCopies(5, read))) {
+                assertThat(length.get()).isEqualTo(70);
+            }
+        }
+    }
+
+    @Test
+    void abandonsASingleResponseThatKeepsArrivingSlowly() throws IOException {
+        S3ObjectStore store = createStore(exchange -> sendSlowResponse(exchange, 600));
+
+        assertThatThrownBy(() -> store.readRange("key", 0, 1 << 20)).hasMessageContaining("timeout");
+    }
+
+    @Test
+    void uploadsInPartsAfterATimeout() throws IOException {
+        List<String> bodies = new CopyOnWriteArrayList<>();
+        String url = startServer(exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            if (query != null) {
+                bodies.add(body);
+                exchange.getResponseHeaders().add("ETag", "tag");
+                sendResponse(exchange, 200, "<Result><UploadId>7</UploadId></Result>");
+            }
+        });
+        S3ObjectStore store = new S3ObjectStore(
+                readConfig(url + "/bucket"),
+                new S3ObjectStore.UploadLimits(Duration.ofSeconds(5), Duration.ZERO, Long.MAX_VALUE, 4),
+                HttpsURLConnection::getDefaultSSLSocketFactory);
+        ThrowingCallable upload =
+                () -> store.putObject("key", 7, Bytes.EMPTY, () -> new ByteArrayInputStream("abcdefg".getBytes(UTF_8)));
+
+        assertThatThrownBy(upload).hasMessageContaining("timeout");
+        assertThatCode(upload).doesNotThrowAnyException();
+        assertThat(bodies).containsSequence("abcd", "efg");
     }
 
     /** A short result would mean that the object ends there, and so is damaged. */
@@ -308,9 +358,22 @@ class S3ObjectStoreTest {
     private String startServer(HttpHandler handler) throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.setExecutor(Thread::startVirtualThread);
         server.start();
         servers.add(server);
         return "http://127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    /** Sends one byte per 100 ms. */
+    private static void sendSlowResponse(HttpExchange exchange, int byteCount) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(206, byteCount);
+            for (int index = 0; index < byteCount; index++) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+                exchange.getResponseBody().write(index);
+                exchange.getResponseBody().flush();
+            }
+        }
     }
 
     private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {

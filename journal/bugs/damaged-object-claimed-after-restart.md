@@ -14,3 +14,5 @@ first objects could be lost again. So that delay is now among the limits. A dire
 **Cost.** One synced file per damaged object.
 
 **Test.** `ObjectFailureTest.claimsNoDamagedObjectAfterARestart` failed without the fix.
+
+**Correction.** That test also failed with the first fix: `FileListing.listSubdirectory` dropped the marks, so no start saw them. It now lists them, and the test passes.

@@ -16,3 +16,5 @@
 **Cost.** One thread. Each listing ends at the next maintenance tick, so a start takes up to 100 ms longer per million archived blocks to claim them all.
 
 **Test.** `ObjectFailureTest.transfersContinueDuringASlowListing` failed without the fix, with 11 waiting files.
+
+**Correction.** That test also failed with the fix, because its chain stopped inside a file, which [counts as lag](removed-member-archive-incomplete.md). Its chain now stops at a file's end, and it still fails with 11 files if the listing runs inline.

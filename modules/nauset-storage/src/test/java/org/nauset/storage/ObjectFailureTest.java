@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
@@ -63,7 +64,8 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         AtomicLong lagFileCount = new AtomicLong(-1);
         objectStore.listingHandler = () -> {
             objectStore.listingHandler = () -> {};
-            fixture.runRounds(306, 405);
+            // An unfinished last file would count as lag.
+            fixture.runRounds(306, 409);
             fixture.advanceTime(4 * PROBE_MILLIS);
             lagFileCount.set(getObjectStatus().lagFileCount());
         };
@@ -76,7 +78,7 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         assertThat(lagFileCount).hasValue(0);
         assertThat(getObjectStatus().releasedFileCount()).isGreaterThan(releasedCount + 5);
         assertThat(getObjectStatus().problem()).isNull();
-        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 405));
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 409));
     }
 
     @Test
@@ -226,6 +228,36 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         objectStore.refusedSuffix = null;
         fixture.advanceTime(PROBE_MILLIS);
         assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(20, 29));
+    }
+
+    /** The history has 51 files. maxFileCount includes those that cannot be released yet. */
+    @ParameterizedTest
+    @CsvSource({"1000000000, 35", "1, 4"})
+    void backfillWaitsWhileFilesCannotLeave(long spareBytes, int maxFileCount) throws IOException {
+        archiveDisk.freeBytes = TestStore.SETTINGS.minFreeDiskBytes() + spareBytes;
+        objectStore.refusedSuffix = ".zst";
+        replaceDataDisk(initializeObjects(1), 500);
+        fixture.runRounds(501, 505);
+
+        supplyArchiveRequests();
+        assertThat(archiveDisk.listNames(".blocks")).hasSizeLessThanOrEqualTo(maxFileCount);
+        assertThat(getArchiveStatus().problem()).isNull();
+
+        objectStore.refusedSuffix = null;
+        fixture.advanceTime(PROBE_MILLIS);
+        supplyArchiveRequests();
+        fixture.assertStored(1, 505);
+    }
+
+    @Test
+    void repairsALocalFileWhileFilesCannotLeave() throws IOException {
+        objectStore.refusedSuffix = ".zst";
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 505);
+        archiveDisk.flipPayloadBit(fixture.ledger.getBlock(25));
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        assertThat(fixture.backfillGaps()).isEqualTo(LongRanges.of(25));
     }
 
     @Test
@@ -406,6 +438,16 @@ class ObjectFailureTest extends ObjectStorageTestBase {
 
         fixture.runRounds(300, 315);
         assertThat(archiveDisk.listNames(".released")).hasSizeGreaterThan(15);
+    }
+
+    private void supplyArchiveRequests() {
+        for (int stepCount = 0; stepCount < 700; stepCount++) {
+            long height = getGaps().archiveHeights().getFirst();
+            if (height != LongRanges.NONE) {
+                fixture.getStore().storeBackfilledBlock(fixture.ledger.getBlock(height));
+            }
+            fixture.advanceTime(100);
+        }
     }
 
     private void releaseHistory() {

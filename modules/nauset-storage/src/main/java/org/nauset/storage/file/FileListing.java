@@ -36,7 +36,8 @@ public record FileListing(
         FileListing listing = parseNames(disk.listFiles(formatSubdirectory(subdirectory)));
         LongRanges ownNumbers = LongRanges.of(subdirectory).expandValues(NUMBERS_PER_SUBDIRECTORY);
         Map<FileKind, LongRanges> numbers = new EnumMap<>(FileKind.class);
-        for (FileKind kind : List.of(FileKind.SEGMENT, FileKind.BLOCKS, FileKind.RELEASE_RECORD, FileKind.INDEX)) {
+        for (FileKind kind : List.of(
+                FileKind.SEGMENT, FileKind.BLOCKS, FileKind.RELEASE_RECORD, FileKind.DAMAGE_MARK, FileKind.INDEX)) {
             numbers.put(kind, listing.getNumbers(kind).intersect(ownNumbers));
         }
         numbers.put(

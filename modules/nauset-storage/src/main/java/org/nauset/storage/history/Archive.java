@@ -63,6 +63,9 @@ public final class Archive {
     private volatile boolean isClosed;
     private volatile long freeBytes = -1;
 
+    /** While it is set, peers are asked to complete local files only, so that a store slower than they does not fill the volume. */
+    private volatile boolean hasBacklog;
+
     Archive(HistoryContext context, DataBlocks data, StoreTasks tasks, HistoryProgress progress) {
         this.context = context;
         this.data = data;
@@ -121,8 +124,8 @@ public final class Archive {
                 ? LongRanges.EMPTY
                 : current.filler()
                         .selectRequests(
-                                archiver != null && archiver.hasBacklog()
-                                        ? missingHeights.subtract(inventory.getLostHeights())
+                                hasBacklog
+                                        ? missingHeights.intersect(findLocalFileHeights(current.files()))
                                         : missingHeights);
     }
 
@@ -255,6 +258,13 @@ public final class Archive {
                 : requiredHeights;
     }
 
+    /** All heights of the files that are staged or published on the archive's volume. */
+    private LongRanges findLocalFileHeights(BlockFiles blockFiles) {
+        return blockFiles.getFileHeights(blockFiles
+                .getFileNumbers(blockFiles.getStagedHeights())
+                .unite(blockFiles.getIndex().getCoverage().fileNumbers().subtract(inventory.getReleasedNumbers())));
+    }
+
     /** Also rejects the archive of another cluster. */
     private void checkMarker() throws IOException {
         disk.checkMarker();
@@ -283,10 +293,10 @@ public final class Archive {
     private boolean maintainMount(Mount current) throws IOException {
         BlockTiers tiers = new BlockTiers(List.of(current.files().getTier()));
         scrubber.runStep(tiers, archiver == null ? LongRanges.EMPTY : inventory.getReleasedHeights());
-        boolean hasChecks =
+        boolean hasWork =
                 current.releaseCheck().runStep(current.supply().getDataHeights().intersect(requiredHeights));
         tiers.updateIntegrity(integrity, requiredHeights);
-        hasChecks |= abandonLostFiles(current.files());
+        hasWork |= abandonLostFiles(current.files());
         current.supply().expireReadErrors();
         current.supply().reportConversion(requiredHeights.subtract(tiers.getHeights()));
         freeBytes = files.getDisk().getFreeBytes();
@@ -294,7 +304,9 @@ public final class Archive {
             throw new IOException(
                     "the disk is full: less than reserveBytes=" + context.settings.getReserveBytes() + " is free");
         }
-        return current.filler().runStep() || hasChecks;
+        hasWork |= current.filler().runStep();
+        hasBacklog = archiver != null && archiver.detectBacklog(freeBytes);
+        return hasWork;
     }
 
     /** Gives up lost objects below archive_first_height. Their release records stay, so one that returns is indexed again. */

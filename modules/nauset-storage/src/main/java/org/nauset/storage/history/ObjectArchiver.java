@@ -122,10 +122,24 @@ final class ObjectArchiver {
         return probe.hasVerifiedReads() && !loop.isStalled();
     }
 
-    /** True while so many files wait for their release that the rebuilding of a lost bucket could fill the archive's volume. */
-    boolean hasBacklog() {
+    /**
+     * True if the files that wait for their release are too many, or take half of the space above min_free_disk_bytes that they could.
+     * Only the store can end that state. Reads the archive directory on the calling thread.
+     */
+    boolean detectBacklog(long freeBytes) throws IOException {
         Source source = sourceSupplier.get();
-        return source != null && findReleasableNumbers(source).countValues() >= MAX_BACKLOG_FILE_COUNT;
+        LongRanges numbers = source == null ? LongRanges.EMPTY : findReleasableNumbers(source);
+        if (numbers.isEmpty() || localFiles.hasOutdatedArchiveMarker()) {
+            return false;
+        }
+        if (numbers.countValues() >= MAX_BACKLOG_FILE_COUNT) {
+            return true;
+        }
+        long backlogBytes = 0;
+        for (long number : numbers) {
+            backlogBytes += localFiles.readFileSize(FileKind.BLOCKS, number);
+        }
+        return backlogBytes >= freeBytes - context.settings.minFreeDiskBytes();
     }
 
     /** The required heights that neither the archive, a peer nor a listing has. A store may hide objects, so they may still exist. */

@@ -58,6 +58,12 @@ def swap_receipts(rows):
     rows.insert(second, rows.pop(first))
 
 
+def add_recipient(rows):
+    row = rows[find_middle_row(rows, "receipt")]
+    request_digest = b64decode(row[RECEIPT_ATTRIBUTES])[3:].hex()
+    row[RECEIPT_ATTRIBUTES] = b64encode(wire.encode_attributes({"request_digest": request_digest, "recipients": [0]})).decode()
+
+
 def delete_row(line_type):
     return lambda rows: rows.pop(find_middle_row(rows, line_type))
 
@@ -164,6 +170,7 @@ DEFECTS = [
     ("duplicated receipt", "gateways", duplicate_row("receipt"), {"at_most_once"}),
     ("forged receipt", "gateways", alter_field("receipt", RECEIPT_DIGEST), {"merkle_proof", "authentic_entry"}),
     ("forged receipt attributes", "gateways", alter_field("receipt", RECEIPT_ATTRIBUTES), {"merkle_proof"}),
+    ("invented recipient", "gateways", add_recipient, {"merkle_proof", "authentic_entry"}),
     ("forged path", "gateways", alter_field("receipt", RECEIPT_PATH), {"merkle_proof"}),
     ("payload never sent", "gateways", alter_field("submit", SUBMIT_PAYLOAD), {"authentic_entry"}),
     ("sequence never sent", "gateways", delete_row("submit"), {"authentic_entry"}),

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+import re
 from base64 import b64decode
 from collections import Counter, defaultdict
 from collections.abc import Sequence
@@ -14,6 +15,8 @@ MAX_P99_MILLIS = 3000
 # A whole checkpoint has 281 bytes, so a reduced record keeps a few and identifies the others by a fingerprint.
 KEPT_CHECKPOINT_COUNT = 24
 MAX_EXAMPLE_COUNT = 3
+# The load has no sessions or recipients. From protocol version 4, a number that the library assigns has a request digest.
+PLAIN_ATTRIBUTES = re.compile(rb"\x00?|\x12\x01\x10.{16}", re.DOTALL)
 
 
 class Violations:
@@ -207,6 +210,8 @@ class GatewayReducer(Reducer):
         expected = self.gateways[gateway_index], wire.KIND_CODES["INSTRUCTION"], payload_digest
         if ((leaf.client_id, leaf.member_index), leaf.kind, leaf.payload_digest) != expected:
             self.violations.add_violation("authentic_entry", f"{subject} matches no open submission")
+        elif not PLAIN_ATTRIBUTES.fullmatch(leaf.attributes):
+            self.violations.add_violation("authentic_entry", f"{subject} has unrequested attributes={leaf.attributes.hex()}")
         else:
             downtimes = self.downtimes.pop((gateway_index, leaf.sequence), [])
             self.record_latency(leaf.member_index, *measure_latency(scheduled_micros, downtimes, int(time_micros)))

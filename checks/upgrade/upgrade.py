@@ -204,25 +204,27 @@ def check_refusals(cluster: Cluster) -> None:
     cluster.wait_for_line(REPLACED_INDEX, "/metrics", "nauset_certified_height 0.0")
 
 
-def run_upgrade(cluster: Cluster, earlier_releases: list[str]) -> None:
+def run_upgrade(cluster: Cluster, earlier_releases: list[str], has_failures: bool) -> None:
     run_earlier_releases(cluster, earlier_releases)
     sqlite = HttpGateway(cluster, PREVIOUS, "sqlite", 0)
     postgresql = HttpGateway(cluster, PREVIOUS, "postgresql", 1, f"--journal-url {start_database(cluster)}")
     cluster.start_clients(PREVIOUS)
-    if earlier_releases == [PREVIOUS]:
+    if has_failures:
         upgrade_validators_with_failures(cluster)
-        upgrade_clients(cluster)
-        sqlite_with_standby = HttpGateway(cluster, PREVIOUS, "sqlite-with-standby", 2)
-        activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[sqlite_with_standby, postgresql])
-        check_downgrade_is_refused(cluster)
-        reconfigure_cluster(cluster)
     else:
         for index in range(VALIDATOR_COUNT):
             cluster.restart_validator(index, CURRENT)
-        upgrade_clients(cluster)
+    upgrade_clients(cluster)
+    if earlier_releases == [PREVIOUS]:
+        sqlite_with_standby = HttpGateway(cluster, PREVIOUS, "sqlite-with-standby", 2)
+        activate_version(cluster, restarted_gateways=[sqlite], standby_gateways=[sqlite_with_standby, postgresql])
+    else:
         activate_version(cluster, restarted_gateways=[sqlite, postgresql], standby_gateways=[])
         # Without its epoch proofs too, a validator starts in epoch 0.
         cluster.restart_validator(1, CURRENT, "data", "keys/epochs")
+    if has_failures:
+        check_downgrade_is_refused(cluster)
+        reconfigure_cluster(cluster)
     cluster.finish_clients()
     revoked_members = [entry["member"] for entry in cluster.check_order() if entry["kind"] == "revocation"]
     gateway_members = [index % VALIDATOR_COUNT for index in range(GATEWAY_COUNT)]
@@ -235,6 +237,7 @@ def run_command() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--from-release", choices=COMMITS, default=PREVIOUS, help="the release that creates the cluster")
     parser.add_argument("--base-port", type=int, default=17300, help="the first of 30 ports")
+    parser.add_argument("--short", action="store_true", help=f"before {LATEST}: omit the failures and the changes of members")
     arguments = parser.parse_args()
     earlier_releases = list(COMMITS)[list(COMMITS).index(arguments.from_release) : -1]
     os.environ["NAUSET_AOT_CACHE_DIR"] = ""
@@ -249,7 +252,7 @@ def run_command() -> None:
         if arguments.from_release == LATEST:
             run_storage_upgrade(cluster)
         else:
-            run_upgrade(cluster, earlier_releases)
+            run_upgrade(cluster, earlier_releases, has_failures=not arguments.short)
     shutil.rmtree(directory)
 
 

@@ -17,6 +17,7 @@ import {
   type NumberedInstruction,
   type OpenInstruction,
   type Outcome,
+  type PreparedInstruction,
   createUnknownOutcomeError,
   listDecisions,
 } from "./instruction.js";
@@ -29,6 +30,8 @@ import { SequenceAllocator } from "./sequences.js";
 
 const MAX_IN_FLIGHT_INSTRUCTIONS = 65_536;
 const MAX_IN_FLIGHT_BYTES = 64 << 20;
+/** A bulk sender waits while this many instructions await their sealing, each of which takes up to a few milliseconds. */
+const MAX_PREPARING_COUNT = 128;
 
 export interface GatewayOptions extends ClusterOptions {
   /** Every saved record whose outcome the application has not stored. */
@@ -71,6 +74,7 @@ export class Gateway {
   private readonly router: Router;
   /** Shared by all callers of waitForCapacity. */
   private capacity: Promise<void> | undefined;
+  private preparingCount = 0;
   private inFlightCount = 0;
   private inFlightBytes = 0;
   private refusedCount = 0;
@@ -172,7 +176,15 @@ export class Gateway {
       throw new ClientError("OVERLOADED", message, { cause: this.getLastError() });
     }
     return this.countInFlight(request.payload.length, async () => {
-      const prepared = await this.preparer.prepareInstruction(request);
+      let prepared: PreparedInstruction;
+      this.preparingCount++;
+      try {
+        prepared = await this.preparer.prepareInstruction(request);
+      } finally {
+        if (this.preparingCount-- === MAX_PREPARING_COUNT) {
+          this.capacityNotifier.notifyAll();
+        }
+      }
       signal.throwIfAborted();
       const arrivalMillis = this.cluster.clock.getMillis();
       return new Promise((resolve, reject) =>
@@ -229,6 +241,7 @@ export class Gateway {
   private hasCapacity(): boolean {
     return (
       this.isBelowMemoryLimits() &&
+      this.preparingCount < MAX_PREPARING_COUNT &&
       this.inFlightCount < this.router.load.computeAcceptedLimit(this.cluster.clock.getMillis())
     );
   }

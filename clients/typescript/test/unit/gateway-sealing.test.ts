@@ -231,3 +231,13 @@ test("seals one payment per iteration of the event loop, also after a wait for t
   await cluster.waitForResult(gateway.submit({ payload }));
   await submitBurst(1);
 });
+
+test("makes a bulk sender wait for its sealing", async (context) => {
+  const { cluster } = await createCluster(context);
+  const gateway = await cluster.openGateway();
+  const outcomes = Array.from({ length: 200 }, () => gateway.submit({ payload, recipients: [1] }));
+  const sealPayload = context.mock.method(PayloadSealer.prototype, "sealPayload");
+  const countAtCapacity = gateway.waitForCapacity().then(() => sealPayload.mock.callCount());
+  assert.ok((await cluster.waitForResult(countAtCapacity)) > 200 - 128);
+  await cluster.waitForResult(Promise.all(outcomes));
+});

@@ -1,7 +1,10 @@
 package org.nauset.observer;
 
+import com.google.common.base.Strings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Locale;
 import org.nauset.protocol.file.ConfigException;
@@ -25,6 +28,9 @@ enum PromotionState {
     DEMOTING;
 
     private static final String FILE_NAME = "role";
+    /** The longest word and a line end. */
+    private static final int FILE_BYTES = 10;
+
     private static final int MAX_FILE_BYTES = 64;
 
     /** @throws ConfigException if the file is unreadable or has another content */
@@ -40,9 +46,20 @@ enum PromotionState {
                 .orElseThrow(() -> new ConfigException(file, "expected observer, promoting, validator or demoting"));
     }
 
+    /** Overwrites the file in place, which is atomic within a sector, so that a demotion needs no free space. */
     void write(Path stateDirectory) {
-        TextFiles.createDirectories(stateDirectory);
-        TextFiles.writeText(stateDirectory.resolve(FILE_NAME), getLabel() + "\n");
+        Path file = stateDirectory.resolve(FILE_NAME);
+        String text = Strings.padEnd(getLabel(), FILE_BYTES, '\n');
+        if (file.toFile().length() != FILE_BYTES || !Files.isWritable(file)) {
+            TextFiles.createDirectories(stateDirectory);
+            TextFiles.writeText(file, text);
+            return;
+        }
+        try {
+            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        } catch (IOException exception) {
+            throw new ConfigException(file, exception);
+        }
     }
 
     private String getLabel() {

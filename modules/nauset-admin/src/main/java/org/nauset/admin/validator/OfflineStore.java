@@ -10,6 +10,7 @@ import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.LogStore;
+import org.nauset.storage.StartReserve;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
@@ -67,8 +68,10 @@ public final class OfflineStore {
         StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
             throw new CommandException(dataDirectory + ": " + failure.getMessage(), failure);
         });
-        try (LogStore store = LogStore.open(
-                new LocalDisk(dataDirectory), StoreSettings.createDefaults(genesis, validatorIndex), executors)) {
+        try (LogStore store = StartReserve.openStore(
+                new LocalDisk(dataDirectory),
+                StoreSettings.createDefaults(genesis, validatorIndex).withMinFreeDiskBytes(0),
+                executors)) {
             update.accept(store);
         }
     }

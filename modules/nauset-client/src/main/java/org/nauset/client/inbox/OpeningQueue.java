@@ -36,12 +36,12 @@ final class OpeningQueue {
 
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
-    /** CompletableFuture would replace the common pool itself by a thread per task if it has only one worker. */
-    private static final Executor OPENING_EXECUTOR =
-            task -> ForkJoinPool.commonPool().execute(task);
+    /** The pool's workers drain one submitter's tasks first, so readers that catch up would starve a current one. */
+    private static final RoundRobinExecutor SHARED_EXECUTOR = new RoundRobinExecutor(ForkJoinPool.commonPool());
 
     private record Opening(VerifiedBlock block, CompletableFuture<InboxBlock> result) {}
 
+    private final Executor openingExecutor = SHARED_EXECUTOR.createSubmitter();
     private final PayloadOpener opener;
     private final IntFunction<CompletableFuture<KeyDirectory>> directorySource;
     private final Deque<Opening> openings = new ArrayDeque<>();
@@ -132,7 +132,7 @@ final class OpeningQueue {
                         0, index -> index < entryCount, index -> index + ENTRIES_PER_TASK)
                 .mapToObj(index -> CompletableFuture.supplyAsync(
                         () -> openEntries(block, index, Math.min(entryCount, index + ENTRIES_PER_TASK), directory),
-                        OPENING_EXECUTOR))
+                        openingExecutor))
                 .toList();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
                 .thenApply(done -> new InboxBlock(

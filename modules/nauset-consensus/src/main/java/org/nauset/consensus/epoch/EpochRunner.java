@@ -209,7 +209,12 @@ public final class EpochRunner {
     }
 
     public ChangeStatus getChangeStatus() {
-        return getSession().driver.getStatus();
+        ChangeStatus status = getSession().driver.getStatus();
+        return status.obstacle().isEmpty()
+                        && status.state().start() != null
+                        && ports.store().isFull()
+                ? status.withObstacle("its data disk is full, so it signs no unit")
+                : status;
     }
 
     /** Those of the current epoch. */

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EndPoint;
@@ -36,6 +37,11 @@ final class CallerEndPoint extends SocketChannelEndPoint {
     /** Without a permit, and after the refusal. Connections that send nothing must not exclude other callers and the probes. */
     private static final Duration SHORT_IDLE_TIMEOUT = Duration.ofSeconds(2);
 
+    /** For a handshake and a first request. Afterwards, single bytes keep only an authenticated caller's connection open. */
+    private static final long MAX_GRACE_MILLIS = 10_000;
+
+    private static final int GRACE_IDLE_TIMEOUT_COUNT = 5;
+
     private static final Bytes IDLE_REFUSAL = formatIdleRefusal();
 
     private enum State {
@@ -44,6 +50,8 @@ final class CallerEndPoint extends SocketChannelEndPoint {
         REFUSED
     }
 
+    private final long openNanos = System.nanoTime();
+    private volatile boolean isAuthenticated;
     private final Semaphore persistencePermits;
 
     private final CompletableFuture<Void> refusalResult = new CompletableFuture<>();
@@ -76,11 +84,13 @@ final class CallerEndPoint extends SocketChannelEndPoint {
 
     /** Returns false if the refusal answers the request, which the caller then passes to {@link #discardRequest}. */
     synchronized boolean tryBeginRequest() {
+        super.notIdle();
         state = state == State.REFUSED ? state : State.SERVING;
         return state == State.SERVING;
     }
 
     synchronized void endRequest() {
+        super.notIdle();
         state = State.IDLE;
     }
 
@@ -88,6 +98,19 @@ final class CallerEndPoint extends SocketChannelEndPoint {
         var _ = refusalResult
                 .thenCompose(done -> BodyReader.readBody(request, content -> {}))
                 .whenComplete((done, failure) -> callback.failed(new Request.Handler.AbortException(failure)));
+    }
+
+    void markAuthenticated() {
+        isAuthenticated = true;
+    }
+
+    /** Jetty calls it for every read and write. */
+    @Override
+    public void notIdle() {
+        long graceMillis = Math.min(MAX_GRACE_MILLIS, GRACE_IDLE_TIMEOUT_COUNT * getIdleTimeout());
+        if (isAuthenticated || System.nanoTime() - openNanos < TimeUnit.MILLISECONDS.toNanos(graceMillis)) {
+            super.notIdle();
+        }
     }
 
     @Override
@@ -131,7 +154,7 @@ final class CallerEndPoint extends SocketChannelEndPoint {
     /** The input stays open for a while, because a reset could discard the refusal before the caller has read it. */
     private void sendRefusal() {
         // Otherwise the shorter timeout would expire at once.
-        notIdle();
+        super.notIdle();
         setIdleTimeout(SHORT_IDLE_TIMEOUT.toMillis());
         EndPoint httpEndPoint = getConnection() instanceof SslConnection tls ? tls.getSslEndPoint() : this;
         var _ = refusalResult.whenComplete((done, failure) -> {

@@ -113,6 +113,7 @@ public final class ServiceHandler extends Handler.Abstract.NonBlocking {
         request.setAttribute(TOKEN_ATTRIBUTE, token);
         try {
             checkCredentials(request);
+            CallerEndPoint.getEndPoint(request).markAuthenticated();
             if (!route.methods().contains(request.getMethod())) {
                 return CompletableFuture.completedFuture(createMethodError(request, route.methods()));
             }

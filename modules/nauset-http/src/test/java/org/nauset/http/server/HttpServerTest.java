@@ -34,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.protocol.file.NetworkAddress;
 
 class HttpServerTest {
@@ -241,6 +242,27 @@ class HttpServerTest {
     @Test
     void namesTheCauseOfAnInvalidPath() throws IOException {
         assertThat(requestBody("/a%zz")).contains("malformed", "Bad Request: ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"User-Agent: ", "Content-Length: 100000\r\n\r\n"})
+    void slowBytesKeepNoUnauthenticatedConnectionOpen(String headerEnd) throws IOException {
+        Socket socket = openSocket();
+        socket.setTcpNoDelay(true);
+        EndPoint endPoint = waitForEndPoint(socket);
+        socket.getOutputStream().write(("PUT / HTTP/1.1\r\nHost: x\r\n" + headerEnd).getBytes(StandardCharsets.UTF_8));
+
+        waitUntil("the connection is closed", TIMEOUT, () -> {
+            // A complete header restores the default.
+            endPoint.setIdleTimeout(300);
+            try {
+                socket.getOutputStream().write('a');
+            } catch (IOException reset) {
+                return true;
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            return !endPoint.isOpen();
+        });
     }
 
     private static boolean isCrowdedQuery(Request request) {

@@ -31,6 +31,11 @@ public record ChangeStatus(
 
     private static final int MAX_OBSTACLE_BYTES = 4096;
 
+    public ChangeStatus withObstacle(String newObstacle) {
+        return new ChangeStatus(
+                epoch, state, pendingApprovals, missingAcknowledgements, missingReadyMembers, newObstacle);
+    }
+
     /** The approvals collected for a start or cancel record that is not ordered yet. */
     public record PendingApprovals(Digest statementDigest, Signatures signatures) {}
 

@@ -499,6 +499,21 @@ class EpochBoundaryTest {
         assertThat(cluster.getEventCount("outcome_revoked")).isOne();
     }
 
+    @Test
+    void validatorWithAFullDiskReportsItAsItsObstacle() {
+        startCluster(_ -> {});
+        cluster.dropDeliveries(delivery -> delivery.message() instanceof ResharingMessage);
+        changes.submitProposal(proposal -> proposal);
+        cluster.waitUntil(
+                "the start",
+                () -> cluster.getProcess(3).getChangeStatus().state().start() != null);
+
+        cluster.getValidator(3).getDisk().getData().setFull(true);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getProcess(3).getChangeStatus().obstacle()).contains("disk is full");
+    }
+
     private void loseDisksWhileAbsent(List<Integer> indexes) {
         indexes.forEach(cluster::stopValidator);
         indexes.forEach(cluster::wipeDisk);

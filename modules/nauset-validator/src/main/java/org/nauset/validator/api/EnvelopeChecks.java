@@ -86,7 +86,7 @@ public record EnvelopeChecks(ClientDirectory clients, Committee committee) {
                         ErrorCode.REGISTRY_FULL,
                         "memberIndex=" + envelope.decodeSigningMember()
                                 + (envelope.getKind() == EntryKind.ENCRYPTION_KEY
-                                        ? " has published as many keys as one epoch allows"
+                                        ? " has published as many keys as one epoch allows; any reconfiguration, also one that changes nothing, permits further ones"
                                         : " has registered as many IDs as the genesis allows"));
             case WRONG_SESSION -> createSessionError(envelope);
             case MALFORMED ->

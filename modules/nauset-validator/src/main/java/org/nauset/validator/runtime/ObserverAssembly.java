@@ -4,6 +4,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
 import org.nauset.consensus.crypto.SignatureSchemes;
@@ -12,12 +13,14 @@ import org.nauset.consensus.epoch.RunnerPorts;
 import org.nauset.consensus.port.CoreDecorator;
 import org.nauset.consensus.port.CoreSettings;
 import org.nauset.consensus.port.SecretStore;
+import org.nauset.consensus.port.SecretStoreException;
 import org.nauset.consensus.port.TaskRunner;
 import org.nauset.consensus.recovery.SigningState;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.protocol.encoding.SigningContext;
+import org.nauset.protocol.epoch.EpochProof;
 import org.nauset.protocol.file.ConfigException;
 import org.nauset.protocol.genesis.Committee;
 import org.nauset.protocol.genesis.Genesis;
@@ -40,9 +43,13 @@ import org.nauset.validator.monitoring.StorageMetrics;
 import org.nauset.validator.peer.ObserverTransport;
 import org.nauset.validator.submission.NonceQueue;
 import org.nauset.validator.submission.SubmissionQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates, connects and starts the parts of an observer. Everything that needs closing goes on the resource stack. */
 final class ObserverAssembly {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ObserverAssembly.class);
+
     private record StartedParts(ObserverTransport transport, StatusPublisher publisher, ApiServer server) {}
 
     private final ObserverSettings settings;
@@ -142,14 +149,21 @@ final class ObserverAssembly {
                 nonces,
                 node::publishBlock,
                 (_, _) -> CoreDecorator.NONE);
+        Function<List<EpochProof>, EpochRunner> runnerFactory = importedProofs -> new EpochRunner(
+                settings.genesis(),
+                schemes,
+                _ -> CoreSettings.createDefaults(Member.OBSERVER_INDEX, new SecureRandom().nextLong()),
+                new EpochSecrets(proofStore, schemes, settings.readerKey(), null),
+                importedProofs,
+                ports);
         try {
-            epochRunner = new EpochRunner(
-                    settings.genesis(),
-                    schemes,
-                    _ -> CoreSettings.createDefaults(Member.OBSERVER_INDEX, new SecureRandom().nextLong()),
-                    new EpochSecrets(proofStore, schemes, settings.readerKey(), null),
-                    settings.importedProofs(),
-                    ports);
+            try {
+                epochRunner = runnerFactory.apply(settings.importedProofs());
+            } catch (SecretStoreException exception) {
+                // Only a running observer frees a full disk. Its core requests the proofs again.
+                LOGGER.warn("The newer epochs of epoch_file are not stored yet: {}", exception.getMessage());
+                epochRunner = runnerFactory.apply(List.of());
+            }
         } catch (MalformedException exception) {
             throw new ConfigException(settings.proofDirectory(), String.valueOf(exception.getMessage()), exception);
         }

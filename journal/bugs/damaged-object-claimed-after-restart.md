@@ -16,3 +16,5 @@ first objects could be lost again. So that delay is now among the limits. A dire
 **Test.** `ObjectFailureTest.claimsNoDamagedObjectAfterARestart` failed without the fix.
 
 **Correction.** That test also failed with the first fix: `FileListing.listSubdirectory` dropped the marks, so no start saw them. It now lists them, and the test passes.
+
+**The first commit did not work,** and was pushed with this test failing: a compilation error had ended the test run, which its author (a model) overlooked. The directory's listing omitted the marks. `9b8d4a68` corrects that.

@@ -33,3 +33,15 @@ Restarting a majority of the validators ends that at once. A validator logs a wa
 `EpochChangeTest.changeKeepsABlockTimeThatWrongClocksHaveAdvanced` now restarts its validators to advance block time by a day; its assertions are unchanged.
 
 **On real processes,** all four clocks were a year ahead for 5 s. 13 s after the correction, block time led by 51.1 to 51.6 s, and the p99 of the run was 407 ms. That was one run, without a comparison.
+
+## Later: an earlier error disabled the limit
+
+**Found by** an independent test. Three validators started in turn with clocks 2 h ahead, which were corrected within seconds. A later step of 4 s then moved block time by the whole 2 h.
+
+**Cause.** "The limit never falls" was wrong: it kept the allowance of every earlier forward error for the life of the process.
+
+**Fix.** The limit returns to 60 s above the clock whenever that clock is between 1 s below block time and 60 s above it.
+
+**Cost.** If a majority's clocks stay X behind for longer than X, block time confirms them, and their correction is followed gradually too.
+
+**Test.** `correctedErrorsAtEarlierStartsDoNotRaiseTheLimitOfAStep` failed without the fix.

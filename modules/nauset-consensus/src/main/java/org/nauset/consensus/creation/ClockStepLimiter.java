@@ -16,7 +16,7 @@ final class ClockStepLimiter {
     private boolean hasSample;
     private long previousUptimeMillis;
     private long previousClockMillis;
-    /** It never falls behind the uptime, so a backward step may be undone at once. */
+    /** It advances with the uptime until block time confirms the clock, so a backward step may be undone at once. */
     private long limitMillis;
 
     private boolean isLimiting;
@@ -33,6 +33,10 @@ final class ClockStepLimiter {
             long continuedMillis = LongMath.saturatedAdd(limitMillis, elapsedMillis);
             limitMillis =
                     Math.clamp(targetMillis, continuedMillis, LongMath.saturatedAdd(continuedMillis, elapsedMillis));
+        }
+        if (clockMillis >= blockMillis - UnitClock.MAX_LEAD_MILLIS && clockMillis - MAX_STEP_MILLIS <= blockMillis) {
+            // The clock agrees with block time, so an earlier error leaves no allowance.
+            limitMillis = Math.min(limitMillis, clockMillis + MAX_STEP_MILLIS);
         }
         limitMillis = Math.max(limitMillis, blockMillis);
         previousUptimeMillis = uptimeMillis;

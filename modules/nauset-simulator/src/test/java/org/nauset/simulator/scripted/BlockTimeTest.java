@@ -229,6 +229,25 @@ class BlockTimeTest {
         assertThat(waitForReceiptMillis() - getTrueMillis()).isBetween(60_000L, 80_000L);
     }
 
+    @Test
+    void correctedErrorsAtEarlierStartsDoNotRaiseTheLimitOfAStep() {
+        startCluster(4);
+        for (int index = 0; index < 3; index++) {
+            cluster.stopValidator(index);
+            cluster.getValidator(index).setWallOffsetMillis(YEAR_MILLIS);
+            cluster.startValidator(index);
+            cluster.runFor(2000);
+            cluster.getValidator(index).setWallOffsetMillis(0);
+            cluster.runFor(1000);
+        }
+        setAllWallOffsets(YEAR_MILLIS);
+        cluster.runFor(2000);
+
+        submitInstruction();
+
+        assertThat(waitForReceiptMillis() - getTrueMillis()).isBetween(60_000L, 65_000L);
+    }
+
     /** To the validators, this is the correction of clocks that were behind since their start. */
     @Test
     void blockTimeReachesALastingStepOfAllClocks() {

@@ -7,7 +7,7 @@
 **Cause.** Only the requests for lost objects waited for the store. All other old blocks arrived as fast as the peers sent them.
 
 **Fix.** While there is a backlog, peers are asked only to complete or repair files that are already on the volume. A backlog is 32 complete files that retention has passed, or fewer if they take as much space as remains above
-`min_free_disk_bytes`. So half of the margin stays for an outage. Every file of a backlog can leave without a further block, so the pause cannot deadlock. There is none before protocol version 4, when no file may leave.
+`min_free_disk_bytes`. So about half of the margin stays for an outage, less the files that were already begun. Every file of a backlog can leave without a further block, so the pause cannot deadlock. There is none before protocol version 4, when no file may leave.
 
 | Rejected without building | Reason |
 |---|---|
@@ -17,3 +17,4 @@
 **Cost.** During an outage of the store, backfill pauses, so peers without an archive may prune blocks that it would have fetched. Each maintenance step reads the sizes of up to 31 waiting files.
 
 **Test.** `ObjectFailureTest.backfillWaitsWhileFilesCannotLeave` failed without the fix, with all 51 files on the volume. `repairsALocalFileWhileFilesCannotLeave` guards the exception.
+In the rerun of the independent test, the archive never failed, and the least free space was 45 MiB.

@@ -18,3 +18,4 @@ Both limits are now about 220 kB/s (calculated).
 **Cost.** A frame's GET that gets no response at all now makes its second attempt, so it fails after 10 s instead of 5. A transfer of over 30 s is still reported as a stall while it lasts.
 
 **Test.** `S3ObjectStoreTest.readsThatShareASlowLinkOutlastTheTimeoutOfOne` and `uploadsInPartsAfterATimeout` failed without the fix. `abandonsASingleResponseThatKeepsArrivingSlowly` guards the limit.
+In the rerun of the independent test, 18 MB were uploaded and released in about 65 s, and each byte was read back once. The uploads in parts were not run against a real store.

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +154,28 @@ class OfflineArchiveTest extends OfflineTestBase {
         CommandResult.runCommand(directory, "", arguments).assertSuccess();
         assertThat(runCommand("audit", "verify", archive).assertSuccess().output())
                 .contains("\"block_count\":199,");
+    }
+
+    /** The command makes no request, because the archive has no released file. */
+    @Test
+    void importLeavesTheFreeSpaceInFrontOfAnObjectStore() throws Exception {
+        Path configFile = writeValidator();
+        Path archive = configFile.resolveSibling("archive");
+        LogStore.initializeArchive(createSettings(archive));
+        Files.setPosixFilePermissions(
+                Files.writeString(configFile.resolveSibling("s3.toml"), "access_key_id = 'a'\nsecret_access_key = 'b'"),
+                PosixFilePermissions.fromString("rw-------"));
+        Files.writeString(configFile, """
+                archive_url = 'http://127.0.0.1:1/bucket'
+                archive_credentials_file = 's3.toml'
+                min_free_disk_bytes = 1_000_000_000_000_000
+                """ + Files.readString(configFile));
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, CHAIN.subList(0, 99));
+
+        CommandResult.runCommand(directory, "", "validator", "import-archive", "--config", configFile, copy)
+                .assertFailure("min_free_disk_bytes", "repeat the command");
+
+        assertThat(archive.resolve("00000000/000000000000.blocks")).doesNotExist();
     }
 
     @Test

@@ -407,6 +407,23 @@ class ObjectFailureTest extends ObjectStorageTestBase {
     }
 
     @Test
+    void uploadsTheLastBlocksOfAChainThatHasEnded() {
+        objectStore.isWriteOnce = true;
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 25);
+        fixture.advanceTime(310_000);
+
+        assertThat(getObjectStatus().lagFileCount()).isZero();
+        assertReadableOffline(openReader(), 25);
+        assertThat(openReader().readLastExpectedHeight()).isEqualTo(25);
+
+        fixture.runRounds(26, 39);
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(getObjectStatus().problem()).isNull();
+        assertReadableOffline(openReader(), 39);
+    }
+
+    @Test
     void completesAFailedUploadInAWriteOnceBucket() {
         objectStore.isWriteOnce = true;
         objectStore.refusedSuffix = "01.blocks.zst";

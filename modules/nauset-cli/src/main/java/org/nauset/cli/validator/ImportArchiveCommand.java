@@ -47,6 +47,9 @@ public class ImportArchiveCommand implements Callable<Integer> {
     /** Three of the intervals at which a process looks for added files. */
     private static final Duration INDEX_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Enough to upload and read back one file of the standard load on the slowest supported link. */
+    private static final Duration FREE_SPACE_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     @Mixin
@@ -73,7 +76,8 @@ public class ImportArchiveCommand implements Callable<Integer> {
                 .readFileNumbers()
                 .streamValues()
                 .boxed()
-                .gather(Gatherers.mapConcurrent(PARALLELISM, number -> importFile(archiveImport, number)))
+                .gather(Gatherers.mapConcurrent(
+                        PARALLELISM, number -> importFile(archiveImport, number, config.metricsAddress())))
                 .forEachOrdered(result -> {
                     addedBlockCount += result.addedBlockCount();
                     rejectedHeights = rejectedHeights.unite(result.rejectedHeights());
@@ -121,8 +125,24 @@ public class ImportArchiveCommand implements Callable<Integer> {
         }
     }
 
-    private static ArchiveImport.FileResult importFile(ArchiveImport archiveImport, long number) {
+    /** Only a running process moves files to the object store. */
+    private static void waitForFreeSpace(ArchiveImport archiveImport, NetworkAddress metricsAddress)
+            throws IOException {
+        long deadlineNanos = System.nanoTime() + FREE_SPACE_TIMEOUT.toNanos();
+        while (!archiveImport.hasFreeSpace()) {
+            if (System.nanoTime() - deadlineNanos >= 0 || HealthProbe.requestHealth(metricsAddress, "/livez") == null) {
+                throw new CommandException(
+                        "the archive's volume has less than min_free_disk_bytes free. Let the running"
+                                + " process move its files to archive_url, or enlarge the volume, and repeat the command");
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    private static ArchiveImport.FileResult importFile(
+            ArchiveImport archiveImport, long number, NetworkAddress metricsAddress) {
         try {
+            waitForFreeSpace(archiveImport, metricsAddress);
             return archiveImport.importFile(number);
         } catch (IOException exception) {
             throw new CommandException("cannot import file number=" + number + ": " + exception, exception);

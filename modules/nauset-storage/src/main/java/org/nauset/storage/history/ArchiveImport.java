@@ -36,6 +36,7 @@ public final class ArchiveImport {
     private final int fileBlockCount;
     private final StoreFiles files;
     private final long lastArchivedNumber;
+    private final long minFreeBytes;
 
     /** By the number of a replaced file, its blocks, until its index is seen to list them. */
     private final Map<Long, Long> unindexedBlockCounts = new ConcurrentHashMap<>();
@@ -46,6 +47,7 @@ public final class ArchiveImport {
         this.source = source;
         this.hasValidSignature = hasValidSignature;
         fileBlockCount = settings.fileBlockCount();
+        minFreeBytes = settings.objectStorage() == null ? 0 : settings.minFreeDiskBytes();
         MountedDisk disk = Archive.createMountedDisk(settings);
         disk.checkMarker();
         files = StoreFiles.createForBlockFiles(Archive.addReleasedFiles(disk, settings), settings);
@@ -62,6 +64,11 @@ public final class ArchiveImport {
     public LongRanges readOmittedHeights() {
         long endNumber = Math.max((source.readLastExpectedHeight() + 1) / fileBlockCount, lastArchivedNumber + 1);
         return source.readStoredHeights().intersect(LongRanges.from(endNumber * fileBlockCount));
+    }
+
+    /** False while files must first move to the object store, so that new blocks keep their space. */
+    public boolean hasFreeSpace() throws IOException {
+        return files.getDisk().getFreeBytes() >= minFreeBytes;
     }
 
     public FileResult importFile(long number) throws IOException {

@@ -52,6 +52,9 @@ final class ObjectArchiver {
     /** About 2 GB under the standard load. */
     private static final int MAX_BACKLOG_FILE_COUNT = 32;
 
+    /** The unfinished last file is uploaded after this long without a block. Its objects stay for ever, so a short pause adds none. */
+    private static final long CHAIN_END_TIMEOUT_MILLIS = 300_000;
+
     private final HistoryContext context;
     private final MeteredStore store;
     private final CircuitBreaker breaker;
@@ -72,6 +75,8 @@ final class ObjectArchiver {
     // These belong to the transfer executor.
     private LongRanges deferredNumbers = LongRanges.EMPTY;
     private long deferralEndMillis;
+    private long observedTipHeight = LongRanges.NONE;
+    private long tipChangeMillis;
 
     /** The files whose key has held an intact object with other content. No later failure to read it permits its replacement. */
     private LongRanges conflictingNumbers = LongRanges.EMPTY;
@@ -239,6 +244,18 @@ final class ObjectArchiver {
                 .subtract(source.files().getFileNumbers(source.dataHeights()));
     }
 
+    /** The heights that no upload waits for: those that no peer supplies, and those above a chain that has ended. */
+    private LongRanges findUnexpectedHeights(LongRanges archiveHeights) {
+        long tipHeight = context.tipHeight;
+        if (tipHeight != observedTipHeight) {
+            observedTipHeight = tipHeight;
+            tipChangeMillis = context.nowMillis;
+        }
+        return archiveHeights.getLast() == tipHeight && context.nowMillis - tipChangeMillis >= CHAIN_END_TIMEOUT_MILLIS
+                ? context.unobtainableHeights.unite(LongRanges.from(tipHeight + 1))
+                : context.unobtainableHeights;
+    }
+
     /** Runs at most one transfer of each kind. Returns true if there was one. */
     private boolean runTransfers(Source source) throws IOException {
         if (context.nowMillis >= deferralEndMillis) {
@@ -255,7 +272,7 @@ final class ObjectArchiver {
                         .subtract(source.dataHeights()))
                 .intersect(files.getFileNumbers(requiredHeights));
         LongRanges awaitedNumbers = files.getFileNumbers(
-                        requiredHeights.subtract(heights).subtract(context.unobtainableHeights))
+                        requiredHeights.subtract(heights).subtract(findUnexpectedHeights(heights)))
                 .unite(restorations.subtract(failedNumbers));
         LongRanges uploads = findLaggingNumbers(source).subtract(awaitedNumbers).subtract(probe.getUnlistedNumbers());
         LongRanges releases = findReleasableNumbers(source)

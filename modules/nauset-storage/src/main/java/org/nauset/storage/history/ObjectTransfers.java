@@ -58,7 +58,7 @@ final class ObjectTransfers {
     }
 
     /**
-     * Uploads a file, and the index of a complete one. An intact object is not written again, which a bucket may refuse.
+     * Uploads a file, after the index of a complete one or the end mark of an unfinished one. An intact object is not written again, which a bucket may refuse.
      *
      * @param hasConflicted an earlier upload has found other content, so that no damaged reply permits a replacement
      * @throws ObjectConflictException if the object has other content
@@ -75,7 +75,9 @@ final class ObjectTransfers {
             String key = formatBlocksKey(heights);
             if (needsUpload(key, encoder.getIdentity(), hasConflicted)) {
                 if (isComplete(heights)) {
-                    uploadIndex(number);
+                    uploadDerivedFile(FileKind.INDEX, number);
+                } else if (localFiles.hasFile(FileKind.END_MARK, heights.getLast())) {
+                    uploadDerivedFile(FileKind.END_MARK, heights.getLast());
                 }
                 encoder.uploadTo(store, key);
             }
@@ -157,11 +159,11 @@ final class ObjectTransfers {
         }
     }
 
-    /** An index is derived, so any other object is replaced. */
-    private void uploadIndex(long number) throws IOException {
-        try (DiskFile index = openLocalFile(FileKind.INDEX, number)) {
-            ObjectEncoder encoder = new ObjectEncoder(index);
-            String key = formatKey(FileKind.INDEX, number);
+    /** The file holds no blocks, so any other object is replaced. */
+    private void uploadDerivedFile(FileKind kind, long number) throws IOException {
+        try (DiskFile file = openLocalFile(kind, number)) {
+            ObjectEncoder encoder = new ObjectEncoder(file);
+            String key = formatKey(kind, number);
             try {
                 createReader().checkContent(key, encoder.getIdentity());
             } catch (ObjectDamageException missingOrDamaged) {

@@ -1,7 +1,9 @@
 package org.nauset.validator.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +11,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveMountPointTest {
@@ -71,6 +75,26 @@ class ArchiveMountPointTest {
 
         Files.delete(directory.resolve("archive-mount-point"));
         assertThatCode(mountPoint::checkNewArchive).doesNotThrowAnyException();
+    }
+
+    /** systemd mounts each directory of ReadWritePaths onto itself, which only the service sees. */
+    @ParameterizedTest
+    @CsvSource({"8:16 /nauset, true", "8:16 /other, false", "8:32 /nauset, false"})
+    void ignoresOnlyAMountOfTheDirectoryOntoItself(String deviceAndRoot, boolean isAccepted) throws IOException {
+        String volumeInfo = """
+                1 0 8:0 / / rw - ext4 /dev/sda rw
+                2 1 8:16 / /missing/bank\\040archive rw - xfs /dev/sdb rw
+                """;
+        writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY + "/dev/sdb /missing/bank\\040archive/nauset xfs rw 0 0\n");
+        writeTable(
+                "mountinfo",
+                volumeInfo + "3 2 " + deviceAndRoot + " /missing/bank\\040archive/nauset rw - xfs /dev/sdb rw\n");
+        mountPoint.writeRecord();
+
+        writeTable("mounts", ROOT_ENTRY + VOLUME_ENTRY);
+        writeTable("mountinfo", volumeInfo);
+
+        assertThat(catchThrowable(mountPoint::checkNewArchive) == null).isEqualTo(isAccepted);
     }
 
     private void writeTable(String name, String content) throws IOException {

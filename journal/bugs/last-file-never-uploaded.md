@@ -1,0 +1,14 @@
+# The last file of a chain that had ended never reached the bucket
+
+**Found by** an independent test, by reading. It was a remainder of [removed-member-archive-incomplete](removed-member-archive-incomplete.md).
+
+**How it showed.** A removed member's bucket lacked up to 99 blocks, and `nauset_object_store_lag_files` stayed 1.
+
+**Cause.** An upload waited for every height of its file, also for those above the chain's end.
+
+**Fix.** After 5 minutes without a new block, the unfinished file is uploaded as a partial object. Its end mark goes first, so that an audit or an import of the bucket expects no later block.
+Uploading it after 10 s, when it is published, was rejected: nothing deletes objects, and every pause would add two.
+
+**Cost.** Two objects per pause of over 5 minutes. An archive that is rebuilt from the bucket does not get the mark back, so its audit reports the rest of that file as missing (by reading).
+
+**Test.** `ObjectFailureTest.uploadsTheLastBlocksOfAChainThatHasEnded` failed without the fix.

@@ -16,3 +16,14 @@ The cause was found by reading, and reproduced in the simulator.
 **Still open.** Copies of instructions that are not final yet still count. With `flood`, which repeats those, the test's window shrinks as before.
 
 **Test.** `FloodCreditTest`.
+
+## Copies of open instructions
+
+On 64 hosts, the median window still fell from 3.0 to 1.4 or 1.7 MB for 2 to 4 s at the onset of mixed lies, when liars' copies and resends filled the units.
+
+**Fix.** `RecentInstructions` counts each sequence number of a gateway once, in a direct-mapped table of 512 KiB. An eviction only counts a number again. Trimming the busiest creators was rejected again: under Zipf's law the others
+hold about half of the load, so it would hide every surge below four times the usual rate.
+
+**Cost.** One or two table lookups per envelope on the consensus thread. Its effect on hosts was not measured by itself. Liars can still add new numbers with forged signatures, as far as their units are admitted.
+
+**Test.** `FloodCreditTest.copiesOfOpenInstructionsDoNotShrinkTheCreditWindow`, which was expected to fail.

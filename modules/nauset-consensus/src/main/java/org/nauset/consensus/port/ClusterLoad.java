@@ -4,7 +4,7 @@ package org.nauset.consensus.port;
  * The cluster's load when an own unit is created.
  *
  * @param newEnvelopeCount the envelopes in all units that were admitted for verification since the previous own unit
- * @param newInstructionCount the instructions in those envelopes, without those that could add no entry
+ * @param newInstructionCount the instructions in those envelopes, without copies and those that could add no entry
  * @param newPayloadBytes the envelopes' encoded size
  * @param mergeDelayMillis how long an envelope should wait for its gateway's next ones
  * @param stoppedCreatorCount the validators from which no unit was admitted for a few rounds, at most f

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 import org.nauset.validator.submission.CreditAllocator;
@@ -23,7 +22,6 @@ class FloodCreditTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void copiesOfOpenInstructionsDoNotShrinkTheCreditWindow() {
         assertWindowIsKept(FaultAction.FLOOD);
     }

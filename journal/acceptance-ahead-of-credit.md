@@ -48,6 +48,8 @@ On real processes, four validators ordered about 1,100 payments of 2,000 bytes a
 **Costs.** A burst's median rises by about 50 ms. A new key can wait 3 s for its 202 if a surge meets a pause. Liars that claim an overload while rounds take 700 ms cause 321 refusals of about 44,000, against 115 with
 the fourth row's rule. No run on hosts had durable gateways.
 
+**A regression followed.** With a slow journal, that rule [throttled a steady load](bugs/admission-wait-throttles-steady-load.md). The allowance now includes two commits, and applies for 3 s per surge.
+
 ## The onset of `submit` remains
 
 It takes 5.3 s after the change, and 2.1 s from 10 s on. An earlier verdict does not reach 3 s:

@@ -442,7 +442,8 @@ final class GatewayDriver extends AbstractGatewayDriver implements ReceiptLookup
         table.setLimits(
                 router.computeInFlightLimit(nowMillis),
                 router.isOverloaded(nowMillis)
-                        ? router.getOpenInstructionCount() + router.computeUnsentAllowance(nowMillis)
+                        ? router.getOpenInstructionCount()
+                                + router.computeUnsentAllowance(/* acceptanceMillis= */ 0, nowMillis)
                         : Long.MAX_VALUE);
     }
 

@@ -115,9 +115,14 @@ public final class SessionChannel implements AutoCloseable {
         driver.scheduleCommand(() -> driver.setReceiptsPaused(isPaused));
     }
 
-    /** Reports the instructions that wait for a higher {@link #getAdmissionLimit}. waitedMillis is the age of the oldest. */
-    public void setWaitingInstructions(int waitingCount, long waitedMillis) {
-        driver.admission.setWaitingInstructions(waitingCount, driver.ports.getMillis() - waitedMillis);
+    /**
+     * Reports the instructions that wait for a higher {@link #getAdmissionLimit}.
+     *
+     * @param waitedMillis the age of the oldest
+     * @param commitMillis how long it takes to save accepted ones
+     */
+    public void setWaitingInstructions(int waitingCount, long waitedMillis, long commitMillis) {
+        driver.admission.setWaitingInstructions(waitingCount, driver.ports.getMillis() - waitedMillis, commitMillis);
     }
 
     /** A caller that observes it accepts no backlog at the onset of an overload. */

@@ -214,7 +214,8 @@ public final class FullClusterPorts extends StalledClusterPorts {
         GatewayConnection stalledConnection = super.openConnection(validatorIndex, listener);
         CreditStream stream = new CreditStream(listener);
         if (knowsCredit) {
-            creditStreams.put(validatorIndex, stream);
+            // A query may open a further connection.
+            creditStreams.putIfAbsent(validatorIndex, stream);
         }
         long connectedMillis = getMillis() + handshakeMillis;
         return new GatewayConnection() {
@@ -269,7 +270,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
             @Override
             public void close() {
                 stopReceipts();
-                creditStreams.remove(validatorIndex);
+                creditStreams.remove(validatorIndex, stream);
                 stalledConnection.close();
             }
         };

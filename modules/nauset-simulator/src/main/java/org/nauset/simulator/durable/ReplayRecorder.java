@@ -73,8 +73,8 @@ final class ReplayRecorder implements ClusterChannel {
     }
 
     @Override
-    public void setWaitingSubmissions(int waitingCount, long waitedMillis) {
-        channel.setWaitingSubmissions(waitingCount, waitedMillis);
+    public void setWaitingSubmissions(int waitingCount, long waitedMillis, long commitMillis) {
+        channel.setWaitingSubmissions(waitingCount, waitedMillis, commitMillis);
     }
 
     @Override

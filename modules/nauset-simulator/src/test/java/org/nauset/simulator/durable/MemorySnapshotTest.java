@@ -282,7 +282,7 @@ class MemorySnapshotTest {
         }
 
         @Override
-        public void setWaitingSubmissions(int waitingCount, long waitedMillis) {}
+        public void setWaitingSubmissions(int waitingCount, long waitedMillis, long commitMillis) {}
 
         @Override
         public GatewayStatistics getStatistics() {

@@ -93,7 +93,7 @@ final class ModelDurableGateway implements SessionChannel.Listener {
         if (!accepted.isEmpty()) {
             channel.sendInstructions(accepted);
         }
-        channel.setWaitingInstructions(waitingArrivalMillis.size(), computeWaitedMillis());
+        channel.setWaitingInstructions(waitingArrivalMillis.size(), computeWaitedMillis(), COMMIT_MILLIS);
     }
 
     private long computeWaitedMillis() {

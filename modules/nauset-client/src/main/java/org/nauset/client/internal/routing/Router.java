@@ -138,11 +138,14 @@ public final class Router {
     /**
      * How many instructions the owner may accept ahead of credit, beyond those of the open envelopes. It is negative if too many wait
      * already, and follows the rate at which the links have taken instructions.
+     *
+     * @param acceptanceMillis how long the owner needs to turn an allowance into envelopes
      */
-    public long computeUnsentAllowance(long nowMillis) {
+    public long computeUnsentAllowance(long acceptanceMillis, long nowMillis) {
         long queueMillis =
                 (isOverloaded(nowMillis) ? FlowParameters.OVERLOAD_QUEUE_MILLIS : FlowParameters.ONSET_QUEUE_MILLIS)
-                        + timing.getShortageBatchMillis();
+                        + timing.getShortageBatchMillis()
+                        + acceptanceMillis;
         return FlowParameters.MIN_IN_FLIGHT_COUNT
                 + firstSendsPerSecond.getSum(nowMillis) * queueMillis / 1000
                 - envelopes.getUnsentInstructionCount();
@@ -158,15 +161,14 @@ public final class Router {
         return envelopes.getInstructionCount();
     }
 
-    /**
-     * True if a surge or a suspicion meets a shortage of credit, until an envelope has waited too long for the onset of an overload. Instructions that
-     * wait for admission extend the surge.
-     */
+    /** True shortly after a link has lacked credit, and has stated a shortage of any kind. */
+    public boolean hasShortage(long nowMillis) {
+        return requester.hasShortage(nowMillis);
+    }
+
+    /** True if a surge or a suspicion of overload meets a shortage. */
     public boolean mayBeOverloadOnset(long nowMillis) {
-        RoutedEnvelope next = envelopes.peekQueued();
-        return requester.hasShortage(nowMillis)
-                && (requester.isSurge(nowMillis) || requester.suspectsOverload(nowMillis) || waiting.getCount() > 0)
-                && (next == null || nowMillis - next.addedMillis < FlowParameters.MAX_ONSET_MILLIS);
+        return hasShortage(nowMillis) && (requester.isSurge(nowMillis) || requester.suspectsOverload(nowMillis));
     }
 
     /** How long to collect the instructions of the next request. */

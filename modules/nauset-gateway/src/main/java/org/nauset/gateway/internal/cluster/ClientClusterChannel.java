@@ -90,8 +90,8 @@ public final class ClientClusterChannel implements ClusterChannel {
     }
 
     @Override
-    public void setWaitingSubmissions(int waitingCount, long waitedMillis) {
-        channel.setWaitingInstructions(waitingCount, waitedMillis);
+    public void setWaitingSubmissions(int waitingCount, long waitedMillis, long commitMillis) {
+        channel.setWaitingInstructions(waitingCount, waitedMillis, commitMillis);
     }
 
     @Override

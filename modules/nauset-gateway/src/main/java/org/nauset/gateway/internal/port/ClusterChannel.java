@@ -29,8 +29,13 @@ public interface ClusterChannel extends AutoCloseable {
     /** A change wakes the instance while it reports waiting submissions. */
     AdmissionLimit getAdmissionLimit();
 
-    /** Reports the submissions that wait for a higher limit. waitedMillis is the age of the oldest. */
-    void setWaitingSubmissions(int waitingCount, long waitedMillis);
+    /**
+     * Reports the submissions that wait for a higher limit.
+     *
+     * @param waitedMillis the age of the oldest
+     * @param commitMillis how long it takes to save accepted ones
+     */
+    void setWaitingSubmissions(int waitingCount, long waitedMillis, long commitMillis);
 
     GatewayStatistics getStatistics();
 

@@ -63,6 +63,7 @@ final class JournalHolder implements AutoCloseable {
     private @Nullable String foreignEntry;
 
     private long publishedHeight;
+    private long recentStepMillis;
 
     /** That of the last {@link ClusterEvent.ReceiptsPruned}, until the next receipt. */
     private long prunedEndMillis = Long.MAX_VALUE;
@@ -97,6 +98,7 @@ final class JournalHolder implements AutoCloseable {
 
     /** Returns whether events may remain. */
     boolean runStep(List<Request> requests) throws JournalException {
+        long startMillis = context.clock().getMonotonicMillis();
         checkSuspension();
         int maxEventCount =
                 state == SessionState.OPEN ? MIN_STEP_EVENT_COUNT + 2 * requests.size() : RECOVERY_STEP_EVENT_COUNT;
@@ -132,8 +134,8 @@ final class JournalHolder implements AutoCloseable {
         }
         batch.sendReplies();
         boolean hasDueRequest = waitingRequests.finishStep();
-        channel.setWaitingSubmissions(waitingRequests.getCount(), waitingRequests.computeWaitedMillis());
         publishHeight(/* hasReceipt= */ records.getNextOrdinal() != firstOrdinal);
+        reportWaitingRequests(context.clock().getMonotonicMillis() - startMillis);
         return events.size() == maxEventCount || hasMorePrunedReceipts || hasDueRequest;
     }
 
@@ -179,6 +181,13 @@ final class JournalHolder implements AutoCloseable {
         table.listKeys().forEach(pending -> pending.failWaiters(message));
         conflictingRequests.refuseRequests(message);
         waitingRequests.refuseRequests(message);
+    }
+
+    /** A step without changes is short, so only a decaying maximum shows how long the next commit takes. */
+    private void reportWaitingRequests(long stepMillis) {
+        recentStepMillis = Math.max(stepMillis, recentStepMillis * 3 / 4);
+        channel.setWaitingSubmissions(
+                waitingRequests.getCount(), waitingRequests.computeWaitedMillis(), recentStepMillis);
     }
 
     private void handleEvent(ClusterEvent event) throws JournalException {

@@ -205,7 +205,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     }
 
     @Override
-    public void setWaitingSubmissions(int count, long waitedMillis) {
+    public void setWaitingSubmissions(int count, long waitedMillis, long commitMillis) {
         waitingCount = count;
     }
 

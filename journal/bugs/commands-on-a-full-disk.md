@@ -8,6 +8,6 @@
 
 **Fix:** The role file has a fixed size and is overwritten in place. Offline commands use the start's reserve. An observer starts without the imported proofs, which its core then requests. The status of a change names a full disk. A validator still exits if it cannot store imported proofs, because it may know no peer without them and would wait for ever.
 
-**Test:** `PromotionStateTest`, `ObserverStartTest` and `EpochBoundaryTest.validatorWithAFullDiskReportsItAsItsObstacle`. `mark-recovering` has no test of its own.
+**Test:** `PromotionStateTest`, `ObserverStartTest` and `EpochBoundaryTest.validatorWithAFullDiskReportsItAsItsObstacle`. `mark-recovering` has no test of its own. The start and both commands were repeated on a full ext4 volume.
 
 **Cost:** None.

@@ -11,3 +11,6 @@
 **Test:** `ObserverPhaseTest.delayedStatusesDoNotActivateAnObserverWithoutARecentBlockOrRoundTrip` was an expected failure. `alerts_test.yml` has the long idle rounds.
 
 **Cost:** An observer whose clock is over 3 s ahead is not ready. Readers with that clock already reported it as behind.
+
+**A regression of this fix,** found by an independent test: with idle rounds of 2.5 s, an observer was not ready for 4 s after each burst of payments. The limit learned the interval from block times, which trail by four rounds.
+It now also allows the time since the fifth newest block arrived, up to the same 13 s. Readers had the same mistake. `BlockAgeLimitTest.allowsForLongRoundsBeforeBlockTimesShowThem` covers it.

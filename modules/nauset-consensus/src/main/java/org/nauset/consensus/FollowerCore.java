@@ -208,7 +208,8 @@ public final class FollowerCore implements EpochCore {
         return kind == Kind.OBSERVER
                         && peerHeights.getClusterHeight() > 0
                         && !synchronizer.isFarBehind()
-                        && context.ports().clock().getWallMillis() - blockTimeMillis < blockAgeLimit.getMaxAgeMillis()
+                        && context.ports().clock().getWallMillis() - blockTimeMillis
+                                < blockAgeLimit.computeMaxAgeMillis(context.getNowMillis())
                 ? CoreStatus.Phase.ACTIVE
                 : CoreStatus.Phase.CATCHING_UP;
     }
@@ -225,6 +226,7 @@ public final class FollowerCore implements EpochCore {
             if (blockHeight > 0) {
                 blockAgeLimit.recordAdvance(height - blockHeight, timeMillis - blockTimeMillis);
             }
+            blockAgeLimit.recordArrival(height - blockHeight, context.getNowMillis());
             blockHeight = height;
             blockTimeMillis = timeMillis;
             graph.advanceFloor(height);

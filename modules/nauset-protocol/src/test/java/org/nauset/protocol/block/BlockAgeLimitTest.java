@@ -22,4 +22,19 @@ public final class BlockAgeLimitTest {
         }
         assertThat(limit.getMaxAgeMillis()).isEqualTo(5000);
     }
+
+    @Test
+    void allowsForLongRoundsBeforeBlockTimesShowThem() {
+        limit.recordArrival(100, 0);
+        for (long nowMillis = 2500; nowMillis <= 10_000; nowMillis += 2500) {
+            // These blocks have the times of the load's last rounds, which ended at 0.
+            limit.recordAdvance(1, 50);
+            limit.recordArrival(1, nowMillis);
+            assertThat(limit.computeMaxAgeMillis(nowMillis + 2500)).isGreaterThan(nowMillis + 2500);
+        }
+        assertThat(limit.computeMaxAgeMillis(3_600_000)).isEqualTo(13_000);
+
+        limit.recordArrival(50, 20_000);
+        assertThat(limit.computeMaxAgeMillis(20_000)).as("during a catch-up").isEqualTo(5000);
+    }
 }

@@ -181,12 +181,16 @@ final class ObserverAssembly {
                         ? result
                         : new MonitoringServer.Health(
                                 false,
-                                result.detail() + "; the newest block is lagSeconds="
-                                        + Math.round(started.server().computeBlockTimeLagSeconds())
-                                        + " behind this host's clock; "
+                                result.detail() + describeLag(started.server()) + "; "
                                         + started.transport().describeLinks());
             default -> result;
         };
+    }
+
+    /** The lag is 0 until the first block after a start. */
+    private static String describeLag(ApiServer server) {
+        long lagSeconds = Math.round(server.computeBlockTimeLagSeconds());
+        return lagSeconds == 0 ? "" : "; the newest block is lagSeconds=" + lagSeconds + " behind this host's clock";
     }
 
     /** No safety depends on this answer. It only keeps two working instances from taking each other's connections. */

@@ -249,7 +249,9 @@ public final class ReaderDriver implements AutoCloseable {
 
     /** The checkpoints of an observer that is catching up advance too, and no other server can show newer ones. */
     private boolean isObserverBehind() {
-        return usesObserver && System.currentTimeMillis() - tip.timestampMillis() >= blockAgeLimit.getMaxAgeMillis();
+        return usesObserver
+                && System.currentTimeMillis() - tip.timestampMillis()
+                        >= blockAgeLimit.computeMaxAgeMillis(getNowMillis());
     }
 
     private void scheduleTick() {
@@ -390,6 +392,7 @@ public final class ReaderDriver implements AutoCloseable {
                     blockAgeLimit.recordAdvance(
                             header.height() - tip.height(), header.timestampMillis() - tip.timestampMillis());
                 }
+                blockAgeLimit.recordArrival(header.height() - tip.height(), getNowMillis());
                 tip = new Tip(header.height(), status.endPosition(), header.timestampMillis());
             }
             selector.handleStatus(linkIndex, status.endPosition(), getNowMillis());

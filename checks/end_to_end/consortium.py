@@ -27,7 +27,6 @@ from releases import CURRENT, PREVIOUS, REPOSITORY_ROOT, get_launcher  # noqa: E
 
 PORT_COUNT = 200
 TIMEOUT_SECONDS = 180
-MAX_START_SECONDS = 30
 # These members have gateways, keyrings and inbox readers, and are never removed.
 PARTIES = [0, 1, 2]
 JOURNAL_MEMBERS = {"sqlite": 0, "postgresql": 1}
@@ -160,7 +159,7 @@ class Consortium:
         Path("epochs").mkdir()
         options = f"--validators {self.initial_count} --gateways {len(PARTIES)} --base-port {self.base_port}"
         self.run_command(f"cluster init --dir . {options}", self.initial_release)
-        self.disk_full_fault = write_scenario(self.generator, self.initial_count, self.liars, duration_seconds)
+        write_scenario(self.generator, self.initial_count, self.liars, duration_seconds)
         write_secrets(self.initial_count)
         for index in self.committee:
             config_file = f"validators/{index}/validator.toml"
@@ -196,17 +195,8 @@ class Consortium:
     def restart_service(self, service: Service) -> None:
         if service.name == "database":
             self.start_database()
-            return
-        fault = self.disk_full_fault
-        if service.name == f"validator-{fault['validators'][0]}" and service.startup_input:
-            # The lab's full disk does not get back the space of the deleted reserve file, which a start needs.
-            elapsed_seconds = time.time() - int(service.startup_input) / 1000
-            if elapsed_seconds > fault["at_seconds"] - MAX_START_SECONDS:
-                time.sleep(max(0, fault["until_seconds"] - elapsed_seconds))
-        service.start_process()
-        if "postgresql" in service.name:
-            # An instance that starts without its database exits, so the next fault must wait.
-            self.wait_until(f"{service.name} listens", lambda: service.read_page("/livez")[0])
+        else:
+            service.start_process()
 
     def write_gateway_config(self, name: str, member: int) -> str:
         config_file = f"gateways/{name}.toml"

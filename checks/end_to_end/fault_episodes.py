@@ -60,6 +60,8 @@ class FaultInjector:
         self.recorder = consortium.recorder
         # Validators that may lack data, until they sign again and have fetched their blocks.
         self.recovering_indexes: set[int] = set()
+        # False if PostgreSQL's backup may precede the creation of the journal's tables.
+        self.backup_has_tables = False
         Path("backups").mkdir()
         Path("lost").mkdir()
 
@@ -229,8 +231,7 @@ class FaultInjector:
             destinations = ["observer"]
         elif "postgresql" in name:
             destinations = self.generator.choice([destinations, ["database"], [*destinations, "database"]])
-        description, _, effect = self.create_cut([name], destinations)
-        return description, [name] if "database" in destinations else [], effect
+        return self.create_cut([name], destinations)
 
     def list_clients(self) -> list[Service]:
         return [
@@ -244,10 +245,8 @@ class FaultInjector:
         method = self.generator.choice(["kill", "kill", "pause", "pause", "terminate"])
         if method != "pause" and service.name != "observer" and self.generator.random() < 0.5:
             revert_file = partial(self.consortium.revert_epoch_file, service.name, self.fork_generator())
-            description, names, effect = self.create_stop("epoch_file_loss", [service], method, revert_file)
-        else:
-            description, names, effect = self.create_stop(method, [service], method)
-        return description, names + (["database"] if "postgresql" in service.name and method != "pause" else []), effect
+            return self.create_stop("epoch_file_loss", [service], method, revert_file)
+        return self.create_stop(method, [service], method)
 
     def draw_database_crash(self) -> Fault:
         method = self.generator.choice(["kill", "pause"])
@@ -262,6 +261,7 @@ class FaultInjector:
         if not consortium.can_seal.is_set():
             # Only protocol version 4 promises to survive the loss of a journal.
             action = "backup"
+        has_tables = any(instance.is_ready() for instance in instances)
 
         def change_files() -> None:
             if action != "backup":
@@ -269,6 +269,8 @@ class FaultInjector:
             if journal == "postgresql":
                 source, destination = ("database", backup) if action == "backup" else (backup, "database")
                 replace_directory(destination, None if action == "wipe" else source)
+                if action == "backup":
+                    self.backup_has_tables = has_tables
             elif action == "backup":
                 with contextlib.closing(sqlite3.connect(SQLITE_JOURNAL)) as connection:
                     Path(backup).unlink(missing_ok=True)
@@ -282,9 +284,8 @@ class FaultInjector:
                 self.recorder.add_event("journal_loss", sender=JOURNAL_MEMBERS[journal])
 
         # PostgreSQL is restored under its running instances, which need a restart only if the tables are gone.
-        services = (
-            instances if journal == "sqlite" else [consortium.services["database"], *(instances if action == "wipe" else [])]
-        )
+        loses_tables = action == "wipe" or (action == "restore" and not self.backup_has_tables)
+        services = instances if journal == "sqlite" else [consortium.services["database"], *(instances if loses_tables else [])]
         return self.create_stop(f"journal_{action}", services, "kill", change_files)
 
     def draw_observer_data_loss(self) -> Fault:

@@ -13,8 +13,7 @@ LYING_ACTIONS = """
 FORKING_ACTIONS = ["fork", "fork_bomb", "fork_per_peer", "staggered_fork"]
 
 
-def write_scenario(generator: random.Random, validator_count: int, liars: list[int], duration_seconds: int) -> dict:
-    """Returns the fault disk_full."""
+def write_scenario(generator: random.Random, validator_count: int, liars: list[int], duration_seconds: int) -> None:
     faults: list[dict[str, object]] = []
 
     def add_fault(action: str, indexes: list[int], at_seconds: float, **fields: object) -> None:
@@ -29,7 +28,6 @@ def write_scenario(generator: random.Random, validator_count: int, liars: list[i
     add_fault("clock_skew", [skewed_index], generator.uniform(0, duration_seconds), skew_ms=generator.choice([-1, 1]) * 3_600_000)
     add_fault("slow_disk", [generator.randrange(validator_count)], generator.uniform(0, duration_seconds))
     add_fault("disk_full", [generator.randrange(validator_count)], generator.uniform(0, duration_seconds))
-    disk_full_fault = faults[-1]
     if liars:
         actions = itertools.cycle(generator.sample(LYING_ACTIONS, len(LYING_ACTIONS)))
         for at_seconds in range(0, duration_seconds, 8):
@@ -40,7 +38,6 @@ def write_scenario(generator: random.Random, validator_count: int, liars: list[i
     load = {"rate": 1, "duration_seconds": duration_seconds}
     scenario = {"seed": generator.randrange(2**31), "validator_count": validator_count, "gateway_count": 1, "load": load}
     Path("scenario.json").write_text(json.dumps(scenario | {"faults": faults}, indent=1))
-    return disk_full_fault
 
 
 def write_secrets(validator_count: int) -> None:

@@ -87,6 +87,15 @@ def list_defects(events: list[Event]) -> Iterator[Defect]:
     yield "a saved key without an outcome", "silent_drop", answer, [answer | {"code": 202, "start_time": order["time"]}]
     yield "a line without a receipt", "silent_drop", submit, [submit | {"receipts": submit["receipts"][:-1]}]
     yield "a paid line that was not submitted", "refused_but_final", submit, [submit | {"error": "nothing was submitted"}]
+    skipped = {"receipts": submit["receipts"][1:]}
+    yield "a skipped receipt before a kill", "silent_drop", submit, [submit | skipped | {"is_killed": True}]
+    sequence = submit["receipts"][0]["sequence"]
+    error = f"lines 1 to 1, from sequence={sequence}, are final, but"
+    yield "a missing receipt with exit code 0", "silent_drop", submit, [submit | skipped | {"error": error}]
+    unpaid = submit | {"keys": ["x", *submit["keys"]], "error": error}
+    yield "an unpaid line that is called final", "wrong_answer", submit, [unpaid]
+    undeliverable = update_path(submit, ["receipts", 0], {"kind": "undeliverable"})
+    yield "a paid line's receipt of another kind", "wrong_answer", submit, [undeliverable]
     yield "receipts in another order", "position_gap", submit, [submit | {"receipts": submit["receipts"][::-1]}]
     yield "an omitted inbox entry", "incomplete_stream", page, [page | {"entries": page["entries"][1:]}]
     yield "another inbox entry", "wrong_inbox_entry", page, [update_path(page, ["entries", 0], {"position": 0})]

@@ -26,6 +26,7 @@ from event_record import Recorder, read_events, reduce_entry
 from fault_episodes import FaultInjector
 from operator_tasks import (
     activate_protocol_version,
+    approve_change,
     change_members,
     check_name_is_refused,
     leave_history_to_absent_member,
@@ -146,11 +147,12 @@ class Run:
         self.wait_for_recovery()
 
     def reconfigure_cluster(self, generator: random.Random, end_time: float) -> None:
-        """A new name with a refresh of the shares or a parameter, and later a change of the members."""
+        """A refresh of the shares or a parameter, a new name with or without another parameter, and a change of the members."""
         options = generator.choice(["", "--set snapshot_interval=7", "--set max_unit_bytes=131072"])
         member = generator.choice(PARTIES)
         for change in (
-            partial(rename_party, self.consortium, member, options),
+            partial(approve_change, self.consortium, options),
+            partial(rename_party, self.consortium, member, generator.choice(["", "--set snapshot_interval=9"])),
             partial(check_name_is_refused, self.consortium, f"member-{member}"),
             partial(change_members, self.consortium, generator),
         ):

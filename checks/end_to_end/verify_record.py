@@ -9,6 +9,7 @@ import struct
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from event_record import Event, read_events
 
@@ -265,22 +266,44 @@ class RecordChecker:
             keys, error = command["keys"], command["error"]
             listed_keys: set[str] = set()
             refused_keys: set[str] = set()
+            final_keys: set[str] = set()
             for first, last, state in re.findall(r"lines (\d+) to (\d+), from sequence=\d+, ([^;]*)", error):
                 listed_keys.update(keys[int(first) - 1 : int(last)])
                 refused_keys.update(keys[int(first) - 1 : int(last)] if state.startswith("will never") else [])
+                final_keys.update(keys[int(first) - 1 : int(last)] if state.startswith("are final, but") else [])
+            if unpaid_keys := final_keys - self.paid_positions.keys():
+                yield "wrong_answer", f"submit has not paid keys={unpaid_keys} despite error={error}"
             if match := re.search(r"nothing (?:after line (\d+) )?was submitted", error):
                 refused_keys.update(keys[int(match[1] or 0) :])
             if paid_keys := refused_keys & self.paid_positions.keys():
                 yield "refused_but_final", f"submit has paid keys={paid_keys} despite error={error}"
-            printed_keys = [
-                self.plaintexts.get(receipt["position"], {}).get("key")
-                for receipt in command["receipts"]
-                if receipt["kind"] == "instruction"
-            ]
+            printed_keys = self.list_printed_keys(command)
             if printed_keys != [key for key in keys if key in printed_keys]:
                 yield "wrong_answer", f"submit has printed the receipts of keys={printed_keys} for keys={keys}"
-            if not command["is_killed"] and (dropped_keys := set(keys) - {*printed_keys, *listed_keys, *refused_keys}):
+                continue
+            for key, receipt in zip(printed_keys, command["receipts"], strict=True):
+                if self.paid_positions.get(key, []) != ([receipt["position"]] if receipt["kind"] == "instruction" else []):
+                    yield "wrong_answer", f"submit has printed receipt={receipt} for key={key}"
+            dropped_keys = set(keys) - {*printed_keys, *listed_keys, *refused_keys}
+            if command["is_killed"]:
+                # Only a line that is not paid can lack its receipt before a printed one.
+                dropped_keys &= self.paid_positions.keys() & keys[: keys.index(printed_keys[-1]) if printed_keys else 0]
+            elif not command["exit_code"] and [receipt["kind"] for receipt in command["receipts"]] != len(keys) * ["instruction"]:
+                yield "silent_drop", f"submit has exit_code=0, but not every one of keys={keys} has an instruction's receipt"
+            if dropped_keys:
                 yield "silent_drop", f"submit has neither a receipt nor an error for keys={dropped_keys}"
+
+    def list_printed_keys(self, command: Event) -> list[Any]:
+        """The key of each receipt, or None. A receipt without a plaintext has the line that its sequence number implies."""
+        keys, receipts = command["keys"], command["receipts"]
+        found_keys = [self.plaintexts.get(receipt["position"], {}).get("key") for receipt in receipts]
+        pairs = list(zip(receipts, found_keys, strict=True))
+        listed_lines = re.findall(r"lines (\d+) to \d+, from sequence=(\d+)", command["error"])
+        first_sequences = [receipt["sequence"] - keys.index(key) for receipt, key in pairs if key in keys]
+        first_sequences += [int(sequence) - int(line) + 1 for line, sequence in listed_lines]
+        first_sequences += [receipt["sequence"] for receipt in receipts]
+        keys_by_sequence = dict(enumerate(keys, first_sequences[0])) if receipts else {}
+        return [key if receipt["kind"] == "instruction" else keys_by_sequence.get(receipt["sequence"]) for receipt, key in pairs]
 
     def check_pages(self) -> Iterator[Violation]:
         read_cursors: dict[tuple[int, str], set[int]] = collections.defaultdict(set)

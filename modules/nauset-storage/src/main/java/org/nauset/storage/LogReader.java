@@ -80,8 +80,12 @@ public final class LogReader {
     public static LogReader open(StoreSettings settings, List<Disk> disks) {
         LogReader reader = new LogReader(settings);
         ObjectStorage storage = settings.objectStorage();
+        BucketDisk bucket = storage == null
+                ? null
+                : new BucketDisk(storage.store(), settings.genesis(), storage.readAheadExecutor());
         List<Disk> maskedDisks = disks.stream()
-                .<Disk>map(disk -> new BadSectorDisk(Archive.addReleasedFiles(disk, settings)))
+                .<Disk>map(disk -> new BadSectorDisk(
+                        bucket != null ? bucket.addReleasedFiles(disk) : Archive.addReleasedFiles(disk, settings)))
                 .toList();
         for (Disk disk : maskedDisks) {
             try {
@@ -90,8 +94,7 @@ public final class LogReader {
                 throw createException(disk, exception);
             }
         }
-        if (storage != null) {
-            Disk bucket = new BucketDisk(storage.store(), settings.genesis(), storage.readAheadExecutor());
+        if (bucket != null) {
             try {
                 reader.addDirectory(bucket, List.of());
             } catch (IOException | MalformedException exception) {
@@ -305,7 +308,7 @@ public final class LogReader {
 
     private static StorageException createException(Disk disk, Exception cause) {
         String message = "cannot read directory=" + disk + ": " + cause.getMessage();
-        boolean isOutage = !hasCause(cause, ObjectDamageException.class)
+        boolean isOutage = !ObjectDamageException.isCauseOf(cause)
                 && (hasCause(cause, RemoteReadException.class)
                         || (disk instanceof BucketDisk
                                 && cause instanceof IOException

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.collection.LongRanges;
@@ -430,6 +431,43 @@ class ObjectStorageTest extends ObjectStorageTestBase {
 
         objectStore.fault = Fault.FLIPS_READS;
         assertThatThrownBy(() -> reader.readBlock(35)).isExactlyInstanceOf(StorageException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".blocks, unreadable", ".blocks, table", ".blocks, frame", ".index, unreadable", ".index, table"})
+    void failedObjectAffectsOnlyItsFileOffline(String suffix, String failure) throws IOException {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 309);
+        fixture.advanceTime(1000);
+        String key = objectStore.findKey(2, suffix);
+        byte[] content = objectStore.objects.get(key);
+        switch (failure) {
+            case "table" -> content[20] ^= 1;
+            case "frame" -> content[content.length - 10] ^= 1;
+            default -> objectStore.unreadableKeys.add(key);
+        }
+        LongRanges lostHeights = suffix.equals(".blocks") ? LongRanges.of(20, 29) : LongRanges.EMPTY;
+
+        for (LogReader reader : List.of(openReader(), openReader(archiveDisk))) {
+            assertThat(reader.readStoredHeights()).isEqualTo(LongRanges.of(1, 309));
+            for (long height : LongRanges.of(1, 309)) {
+                int readCount = objectStore.readCount;
+                if (lostHeights.contains(height)) {
+                    assertThatThrownBy(() -> reader.readBlock(height))
+                            .isExactlyInstanceOf(StorageException.class)
+                            .hasMessageContaining(key);
+                    assertThat(height == 20 || objectStore.readCount == readCount)
+                            .as("no further request for height=%s", height)
+                            .isTrue();
+                } else {
+                    assertThat(reader.readBlock(height)).isNotNull();
+                }
+            }
+        }
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, createDisk("copy"));
+        LogStore.initializeArchive(copySettings);
+        assertThat(new ArchiveImport(copySettings, openReader(), _ -> true).importFile(2))
+                .isEqualTo(new ArchiveImport.FileResult(10 - lostHeights.countValues(), lostHeights));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.genesis.Genesis;
 import org.nauset.storage.disk.Disk;
@@ -24,6 +25,9 @@ import org.nauset.storage.disk.ReadOnlyDisk;
 public final class BucketDisk extends ForwardingDisk {
     private static final int MAX_CACHED_LISTING_COUNT = 4;
 
+    /** Each block of a damaged frame would otherwise download it again. */
+    private static final int MAX_DAMAGE_COUNT = 256;
+
     private final ObjectStore store;
     private final ObjectNames names;
     private final ObjectReader reader;
@@ -34,11 +38,19 @@ public final class BucketDisk extends ForwardingDisk {
             .maximumSize(MAX_CACHED_LISTING_COUNT)
             .build();
 
+    /** Listed objects, whose reads tell an unreadable object from an outage. */
+    private volatile List<String> referenceKeys = List.of();
+
     public BucketDisk(ObjectStore store, Genesis genesis, Executor readAheadExecutor) {
         super(new ReadOnlyDisk(List.of()));
         this.store = store;
         names = new ObjectNames(genesis);
-        reader = new ObjectReader(store, readAheadExecutor);
+        reader = new ObjectReader(new ConfirmingStore(store, () -> referenceKeys), readAheadExecutor, MAX_DAMAGE_COUNT);
+    }
+
+    /** Shows this bucket's objects in the place of archiveDisk's release records. */
+    public Disk addReleasedFiles(Disk archiveDisk) {
+        return new ReleasedFileDisk(archiveDisk, names, reader);
     }
 
     @Override
@@ -78,6 +90,13 @@ public final class BucketDisk extends ForwardingDisk {
                 .forEachOrdered(object -> listing.put(object.formatFileName(), object.formatSuffix()));
         fileNames.forEach(name -> listing.put(name, ""));
         listings.put(subdirectory, listing);
+        if (!subdirectory.equals(Disk.ROOT) && !fileNames.isEmpty()) {
+            // The second newest name is usually a block file, which is large enough to show a slow link.
+            referenceKeys = Stream.of(
+                            fileNames.get(Math.max(0, fileNames.size() - 2)), fileNames.getFirst(), fileNames.getLast())
+                    .map(name -> names.formatKey(subdirectory + "/" + name))
+                    .toList();
+        }
         return listing;
     }
 

@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -48,9 +49,21 @@ public final class ObjectReader {
             .maximumSize(MAX_CACHED_FRAME_COUNT)
             .build();
 
+    /** By key or frame digest, the failed loads that are not repeated. */
+    private final Cache<Object, ObjectDamageException> damages;
+
     public ObjectReader(ObjectStore store, Executor readAheadExecutor) {
+        this(store, readAheadExecutor, 0);
+    }
+
+    /** @param maxDamageCount how many damaged tables and frames to remember; 0 for a reader that must notice repairs */
+    ObjectReader(ObjectStore store, Executor readAheadExecutor, int maxDamageCount) {
         this.store = store;
         this.readAheadExecutor = readAheadExecutor;
+        damages = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(maxDamageCount)
+                .build();
     }
 
     /** What the object claims to hold. */
@@ -118,7 +131,7 @@ public final class ObjectReader {
         return content.toBytes();
     }
 
-    /** A failure drops the cached table, because another writer may have replaced the object with another compression. */
+    /** A failure that is not remembered drops the cached table, because another writer may have replaced the object with another compression. */
     private Bytes readFrame(String key, ContentIdentity identity, int frameIndex) throws IOException {
         try {
             LoadedTable loaded = loadTable(key);
@@ -131,7 +144,9 @@ public final class ObjectReader {
             }
             return loadFrame(key, loaded, frameIndex);
         } catch (ObjectDamageException damage) {
-            tables.invalidate(key);
+            if (!damages.asMap().containsValue(damage)) {
+                tables.invalidate(key);
+            }
             throw damage;
         }
     }
@@ -161,21 +176,28 @@ public final class ObjectReader {
     }
 
     private LoadedTable loadTable(String key) throws IOException {
-        try {
-            return tables.get(key, () -> {
-                FrameTable table = FrameTable.readFromStore(store, key);
-                return new LoadedTable(table, table.encode().getLength());
-            });
-        } catch (ExecutionException exception) {
-            throw unwrapFailure(exception.getCause());
-        }
+        return loadValue(tables, key, () -> {
+            FrameTable table = FrameTable.readFromStore(store, key);
+            return new LoadedTable(table, table.encode().getLength());
+        });
     }
 
     private Bytes loadFrame(String key, LoadedTable loaded, int frameIndex) throws IOException {
+        return loadValue(
+                frames, loaded.table().frames().get(frameIndex).digest(), () -> downloadFrame(key, loaded, frameIndex));
+    }
+
+    private <K, V> V loadValue(Cache<K, V> cache, K cacheKey, Callable<V> loader) throws IOException {
+        ObjectDamageException knownDamage = damages.getIfPresent(cacheKey);
+        if (knownDamage != null) {
+            throw knownDamage;
+        }
         try {
-            return frames.get(
-                    loaded.table().frames().get(frameIndex).digest(), () -> downloadFrame(key, loaded, frameIndex));
+            return cache.get(cacheKey, loader);
         } catch (ExecutionException exception) {
+            if (exception.getCause() instanceof ObjectDamageException damage) {
+                damages.put(cacheKey, damage);
+            }
             throw unwrapFailure(exception.getCause());
         }
     }

@@ -34,9 +34,16 @@ public final class ReleasedFileDisk extends ForwardingDisk {
 
     /** @param store if null, released files exist but cannot be read */
     public ReleasedFileDisk(Disk disk, Genesis genesis, @Nullable ObjectStore store, Executor readAheadExecutor) {
+        this(
+                disk,
+                new ObjectNames(genesis),
+                new ObjectReader(store != null ? store : new UnconfiguredStore(), readAheadExecutor));
+    }
+
+    ReleasedFileDisk(Disk disk, ObjectNames names, ObjectReader reader) {
         super(disk);
-        names = new ObjectNames(genesis);
-        reader = new ObjectReader(store != null ? store : new UnconfiguredStore(), readAheadExecutor);
+        this.names = names;
+        this.reader = reader;
     }
 
     @Override

@@ -33,6 +33,7 @@ import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogCursor;
+import org.nauset.storage.object.ObjectDamageException;
 
 /**
  * The segments or the block files of one directory. It changes nothing, and scans a file whose index is unusable.
@@ -246,11 +247,7 @@ public final class OfflineDirectory {
         if (numbersByHeight == null) {
             RangeMap<Long, LongRanges> loaded = TreeRangeMap.create();
             for (long number : numbers) {
-                FileTable table = loadTable(number);
-                LongRanges heights = fileBlockCount > 0 && table.hasDamage()
-                        ? files.getFileHeights(number)
-                        : LongRanges.ofValues(table.blocks().stream().mapToLong(BlockRow::height));
-                for (LongRanges.Range range : heights.listRanges()) {
+                for (LongRanges.Range range : readFileHeights(number).listRanges()) {
                     loaded.merge(
                             Range.closedOpen(range.first(), range.last() + 1),
                             LongRanges.of(number),
@@ -260,6 +257,20 @@ public final class OfflineDirectory {
             numbersByHeight = loaded;
         }
         return numbersByHeight;
+    }
+
+    private LongRanges readFileHeights(long number) throws IOException {
+        try {
+            FileTable table = loadTable(number);
+            return fileBlockCount > 0 && table.hasDamage()
+                    ? files.getFileHeights(number)
+                    : LongRanges.ofValues(table.blocks().stream().mapToLong(BlockRow::height));
+        } catch (IOException failure) {
+            if (!ObjectDamageException.isCauseOf(failure)) {
+                throw failure;
+            }
+            return files.getFileHeights(number);
+        }
     }
 
     /** Omits the blocks whose payloads are in a removed segment. */

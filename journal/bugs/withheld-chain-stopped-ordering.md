@@ -7,6 +7,8 @@
 
 **Fix.** An honest unit links its creator's previous one, so a payload that the newest unit leaves behind causes a demand at once, and needs votes. Relays of old units count too, unless they are certified.
 
+The first version of this fix asked whether the earlier unit was marked as certified, which a snapshot does not do. On hosts, a validator that had installed one then demanded staging without any liar.
+
 **Left.** A chain that waits for another liar's unconfirmed unit can still gather for 16 heights, up to the pacer's rate. Its relays then cause the demand (by reading).
 
-**Test.** `StagingDemandTest.payloadThatItsCreatorsNewestUnitDoesNotLinkCausesADemand`.
+**Tests.** `StagingDemandTest.payloadThatItsCreatorsNewestUnitDoesNotLinkCausesADemand` and `validatorThatInstallsASnapshotCausesNoDemand`. The test's own script then had a p99 of 245 ms.

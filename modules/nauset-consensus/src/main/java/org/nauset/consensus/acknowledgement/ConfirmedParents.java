@@ -116,7 +116,7 @@ public final class ConfirmedParents implements ParentPolicy {
         unitPacer = PayloadPacer.createForVotes(context, registry, callbacks::isChecking);
         unstagedPacer = PayloadPacer.createForUnstagedUnits(context, registry);
         mode = new StagingMode(context, graph);
-        abandonedUnits = new AbandonedUnits(context.getValidatorCount(), graph);
+        abandonedUnits = new AbandonedUnits(context.getValidatorCount(), graph, history);
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);

@@ -199,6 +199,22 @@ class StagingDemandTest {
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
     }
 
+    /** The units that it had admitted are ordered in the snapshot, and it never sees their successors. */
+    @Test
+    void validatorThatInstallsASnapshotCausesNoDemand() {
+        startCluster(script -> script.snapshotInterval = 20);
+        List<Integer> creators = List.of(1, 2, 3, 4);
+        cluster.runByteLoad(500, 1000, creators);
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0);
+        cluster.runByteLoad(3500, 1000, creators);
+        cluster.dropDeliveries(_ -> false);
+
+        cluster.runByteLoad(3000, 1000, creators);
+
+        assertThat(cluster.getEventCount("snapshot_installs")).isPositive();
+        assertThat(demandingIndexes).isEmpty();
+    }
+
     /** A validator drops the messages of its first connections while it is two epochs behind. */
     @Test
     void validatorThatHasDroppedTheDemandLearnsOfIt() {

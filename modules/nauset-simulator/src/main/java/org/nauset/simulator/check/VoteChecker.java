@@ -60,6 +60,11 @@ public final class VoteChecker {
                         .anyMatch(votes -> votes.confirmedPayloads.get(unit.creator()));
     }
 
+    /** An honest validator that may link unit has confirmed it, although it sends that vote only when a peer asks. */
+    public void recordLinkableUnit(UnitReference unit) {
+        getVotes(unit.round()).confirmedUnits.set(unit.creator());
+    }
+
     public boolean isConfirmedUnit(UnitReference unit) {
         RoundVotes votes = votesByRound.get(unit.round());
         return votes != null && votes.confirmedUnits.get(unit.creator());

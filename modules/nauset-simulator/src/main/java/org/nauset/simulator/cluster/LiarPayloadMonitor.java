@@ -136,6 +136,11 @@ final class LiarPayloadMonitor implements CoreTracer {
                     "confirmed_parents",
                     () -> "may link unit=" + unit + ", which no honest validator has confirmed");
         }
+        // So the first honest validator that links a unit is checked, unless it has just started or learnt of the
+        // demand.
+        if (liars.get(unit.creator()) && cluster.isHonest(memberIndex)) {
+            checkers.votes().recordLinkableUnit(unit);
+        }
     }
 
     /** An honest validator relays no unit that is unconfirmed everywhere, so only the liars' windows can have admitted these. */

@@ -93,6 +93,36 @@ async function crashGateway(cluster: FakeCluster): Promise<Buffer[]> {
   return records;
 }
 
+const GAP_LIMIT_ISSUE = "docs/known-issues.md: only new payments fill the numbers of unsaved records";
+
+test("pays a saved record above an unsaved one at the limit on gaps", { todo: GAP_LIMIT_ISSUE }, async (context) => {
+  const cluster = new FakeCluster(context);
+  const { ledger } = cluster;
+  const orderContent = ledger.orderContent.bind(ledger);
+  // At that limit, a block skips every instruction above the lowest open number.
+  ledger.orderContent = (content, timestampMillis) =>
+    content.sequence === 0n || ledger.listEntries().length > 0 ? orderContent(content, timestampMillis) : undefined;
+  const records: Buffer[] = [];
+  const crashed = await cluster.openGateway();
+  const outcomes = Promise.allSettled([
+    crashed.submit({ payload, saveRecord: () => cluster.clock.waitForDelay(1_000) }),
+    crashed.submit({ payload, saveRecord: (record) => void records.push(record) }),
+  ]);
+  await cluster.clock.advanceTime(500);
+  crashed.close();
+  await cluster.waitForResult(outcomes);
+  let status: string | undefined;
+
+  const gateway = await cluster.openGateway({ records });
+  gateway.resumedOutcomes[0]!.then(
+    (outcome) => (status = outcome.status),
+    () => {},
+  );
+  await cluster.clock.advanceTime(30_000);
+
+  assert.equal(status, "final");
+});
+
 test("pays each saved record once, however often it is resumed", async (context) => {
   const cluster = new FakeCluster(context);
   const records = (await crashGateway(cluster)).reverse();

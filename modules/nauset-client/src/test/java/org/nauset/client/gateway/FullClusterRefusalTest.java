@@ -3,6 +3,7 @@ package org.nauset.client.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.FullClusterPorts;
 import org.nauset.protocol.encoding.Bytes;
@@ -66,6 +67,18 @@ class FullClusterRefusalTest {
 
         assertThat(gateway.getStatistics().refusedCount()).isPositive();
         assertThat(gateway.getStatistics().inFlightCount()).isLessThanOrEqualTo(200);
+    }
+
+    /** A known issue: without credit, only seconds of a growing backlog show an overload. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void acceptsAtMostThreeSecondsOfReceiptsAtTheOnsetOfAnOverload() {
+        ports.setCapacity(1400);
+        submitLoad(1000, 10_000);
+
+        submitLoad(4000, 3000);
+
+        assertThat(gateway.getStatistics().inFlightCount()).isLessThanOrEqualTo(3 * 1400);
     }
 
     private void submitLoad(int ratePerSecond, int durationMillis) {

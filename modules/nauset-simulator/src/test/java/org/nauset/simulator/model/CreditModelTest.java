@@ -18,6 +18,8 @@ import org.nauset.simulator.model.ModelVariation.LiarCredit;
 /** Validators and members that abuse credit or know none, and the calls that accept ahead of credit. */
 class CreditModelTest {
     private static final long PROMISED_P99_MILLIS = 3000;
+    private static final Supplier<Summary> IGNORED_CREDIT = Suppliers.memoize(
+            () -> runScenario(Incident.HEAVY_OVERLOAD, ModelVariation.NONE.withCreditUse(CreditUse.IGNORED)));
     private static final Supplier<Summary> SYNCHRONOUS_BURST =
             Suppliers.memoize(() -> runScenario(Incident.HEAVY_BURST, ModelVariation.NONE.withCall(Call.SUBMIT)));
 
@@ -41,13 +43,39 @@ class CreditModelTest {
 
     @Test
     void membersThatIgnoreCreditGainLittle() {
-        Summary summary = runScenario(Incident.HEAVY_OVERLOAD, ModelVariation.NONE.withCreditUse(CreditUse.IGNORED));
+        Summary summary = IGNORED_CREDIT.get();
 
         // 0.1% of what the members within their share submit.
         assertThat(summary.refusedCount()).as("%s", summary).isLessThanOrEqualTo(300);
         assertThat(summary.ignoringPercent()).as("%s", summary).isLessThanOrEqualTo(60);
         assertThat(summary.creditWindowP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
         assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void membersThatIgnoreCreditKeepThePromise() {
+        assertThat(IGNORED_CREDIT.get().windowP99Millis()).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    /** The censors grant without limit. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void overloadKeepsThePromiseBesideCensors() {
+        Summary summary = runScenario(Incident.OVERLOAD, ModelVariation.NONE.withSecondIncident(Incident.CENSOR));
+
+        assertThat(summary.windowP99Millis()).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+    }
+
+    /** A cold validator cannot tell an overload from the backlog of its start. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void overloadKeepsThePromiseFromAColdStart() {
+        Summary summary = runScenario(
+                Incident.OVERLOAD, ModelVariation.NONE.withSecondIncident(Incident.COLD_START_WITH_WARM_UP));
+
+        // The first quorum takes 3 s.
+        assertThat(summary.windowP99Millis()).isLessThanOrEqualTo(2 * PROMISED_P99_MILLIS);
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.MemoryObjectStore.Fault;
 import org.nauset.storage.file.FileKind;
@@ -421,6 +422,32 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         fixture.advanceTime(PROBE_MILLIS);
         assertThat(getObjectStatus().problem()).isNull();
         assertReadableOffline(openReader(), 39);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void rebuiltArchiveOfAChainThatHasEndedExpectsNoLaterBlock() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 25);
+        fixture.advanceTime(310_000);
+        archiveDisk = createDisk("new-archive");
+        dataDisk = createDisk("new-data");
+        openStore(initializeObjects(1));
+        fixture.advanceTime(PROBE_MILLIS);
+
+        assertThat(openReader(archiveDisk).readLastExpectedHeight()).isEqualTo(25);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void findsTheEndOfABucketWithoutReadingEveryTable() {
+        releaseHistory();
+        LogReader reader = openReader();
+        objectStore.readCount = 0;
+
+        assertThat(reader.readStoredHeights().getLast()).isEqualTo(299);
+
+        assertThat(objectStore.readCount).as("reads for 30 files").isLessThan(30);
     }
 
     @Test

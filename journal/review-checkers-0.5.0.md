@@ -36,3 +36,63 @@ instances have run with different journals. Seeds 1 to 575 pass with it; the las
 An envelope is deferred only for deadlines that have already passed. Without the deferral it would have entered a unit at that moment, so its other deadlines are exposed exactly as in
 [the case that cannot be fixed](bugs/k12-final-after-deadline.md), and its timestamp is still at most the deadline. Restarting the deferral after a pause would spare these few instructions, but whoever can make rounds
 pause could then [defer an envelope without a bound](bugs/deadlines-expire-after-pause.md), and the application's rule would stay the same. A payload that is staged ahead of its unit is exposed in the same way.
+
+## Protocol version 5 (model-written)
+
+A model that wrote none of these checks reviewed those that [the review of version 5](review-version-5.md) had left.
+
+| Check | Verdict |
+|---|---|
+| `ClientModel` | **Weaker, and restored.** No seed produced a stale entry either. Half of the uncoordinated clients' sessions are now checked, and `SessionKeyModel` decides every entry: 572 stale ones in 200 seeds. It [found a bug](bugs/key-repeated-within-envelope.md) |
+| `PaymentChecker` | **Weaker, and restored.** It used the product's equality, which omits four bytes. They must now be equal, or in a checked session be an ordinal from its start to the entry |
+| `PayloadAttackTest`, 14 s in place of 7 | As strict. The run of 7 s passes both assertions today: 672 ms, and 350 staged units where 499 are permitted. That of 14 s has 675 ms and 818 of 918 |
+| `VariantQuotaTest` | As strict. It drops `LagNotice` to keep its validator lagging, and asserts that lag |
+| `TargetLatencyTest`, and the rest of `e8c86210` | Stricter: it asserts that nothing is refused. The other change is a new test |
+| `scenarios/README.md` | No scenario lost a limit. `withhold` gives a staged payload to more validators than its unit, and `skip_staging` keeps the plain attack |
+| `checks/end_to_end` | **Restored:** it draws a refresh of the shares by itself again, before the renaming |
+| `VoteChecker` | Sound, with a gap: it keeps confirmations by creator and round, not by digest |
+| `LiarPayloadMonitor` | **Loose, and not tightened.** One confirmed payload exempts all of its creator's units for 96 rounds, and it permits six full units per liar. No liar of the simulator gets a payload selected but never confirmed, which is how an independent test filled the log |
+
+**Staging in random seeds.** 200 seeds had 13,652 staged units, 1,209 mutated staging messages, and an effect of every lie on payloads. `SeededRunTest` now requires eight of those counters. A fifth of the seeds with liars and
+a `gc_depth` of 16 or more now skip staging from the start. On hosts, seeds alone then caught `link-unconfirmed-units` in four ranges and `no-sender-window` in one. Two and five other ranges ended at their time limit, after 11 to 136 seeds. Both keep their scripted tests.
+
+**Planted bugs.** Three are new: `reject-read-key`, `accept-unread-key` and `read-ordinal-in-unchecked-session`. `no-key-directory-retry` is caught by seed 29. `obsolete-next-session` violates `no_forgery` with seed 162; by reading,
+its earlier `agreement` is the same forgery, which validators judged differently.
+
+**Seed 9099** was [a bug of the product](bugs/expired-units-left-the-window.md).
+
+**Two of 30,000 seeds failed at `73162cca`, and the checker was changed.** In 53001903 (`confirmed_parents`) and 53006387 (`bounded_log`), honest validators had just restarted. They had forgotten the demand, began a new one three rounds
+ahead, and meanwhile linked a liar's units through the pacer. A validator that had not restarted then got those units from them, or saw them ordered. The checker assumed that an honest validator confirms whatever it links, but it
+sends that vote only when asked. An honest link now counts as a confirmation. The first validator that links a unit after its grace rounds is still checked, and both planted bugs are still caught. Keeping the demand across a restart was not
+built: the gap is a few paced rounds, and liars cannot cause it.
+
+## Checks that earlier releases weakened
+
+| Check | Now |
+|---|---|
+| The lab's and the model's `submitAsync` | Both can call `submit` again. The onset of a jump to three times the capacity is an expected failure in `CreditModelTest` |
+| `GatewayLoadTest`'s cap of 200 instructions | The cap stays, because that test runs in real time. `FullClusterRefusalTest.refusesTheExcessOfALightGatewayThatHasJustStarted` has one such gateway without it, and passes |
+| The end-to-end driver spared starts without a database or on a full disk | **Restored.** Its first run [found a bug](bugs/database-stop-during-start-exits.md). That run and the second also restored a backup that preceded the journal's tables, after which the manual requires a restart; the driver now makes it. The third run of seed 49 passed, with 28 faults on three cores. Whether a validator started on a full disk in it was not checked |
+| The end-to-end rules for `submit` | **Restored,** with four new planted defects; all 35 are reported. A killed command may skip no paid line, exit code 0 needs every receipt, receipts of every kind are matched, and a line that is called final must be paid |
+| `forget-envelopes`, `no-data-scrub` | **Restored:** `returned_envelopes` with seed 3, and `repaired_history` with seed 101 |
+| `lyingProxiesKeepThePromise` | **Restored** for flooding and withholding proxies, and passes. Its assertion that the liars were proxies is omitted: the harness observes only deliveries to honest validators |
+| Hostile links with pruned receipts; the medians in `BacklogFetchTest` and `FloodPacingTest` | Already restored |
+| Four [adapted reproductions](earlier-reproductions.md) | Not restored. Three have lost their mechanism or command. The revoked gateway's case is in `EpochAccessTest` |
+| `authentic_entry` | **Restored:** a receipt may have no attribute but a plain request digest, with a planted defect |
+| Tests that passed by their seed | `ModelSeedsTest` adds seeds 2 to 7. Slow hosts pass all. The cold start misses 3 s with seeds 2 to 4 (3,250, 3,010 and 3,010 ms), which is an expected failure |
+| The HTTP gateway's figures over 60 s | **Not measured;** that needs an idle machine |
+| `PrunedReceiptsTest` on PostgreSQL | **Restored.** The class takes 193 s on three cores, half of it new |
+| The upgrade from 0.1.0 with failures and reconfigurations | The default again, but **CI runs `--short`**, because the whole form takes about 10 minutes in place of 3 |
+
+## Tests that the later fixes changed
+
+The review covers every removed or changed line of tests, checks and planted bugs from `a133785f` to `61ee66c7`. None was found weaker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CreditModelTest`, `submit` in a slight overload | The worst window replaces the settled period | Stricter |
+| `EpochChangeTest.changeKeepsABlockTimeThatWrongClocksHaveAdvanced` | Restarts all validators after the clocks' step | As strict. Block time no longer follows a step otherwise, and the assertion still requires the day |
+| `Pkcs11HsmTest.listsTheWrappingKeysOfOneScope` | Deleted with the listing | `ValidatorSecretsTest` still requires that another scope's key survives |
+| `ObjectFailureTest.transfersContinueDuringASlowListing` | Ends at height 409 in place of 405 | As strict. The test was new, and an unfinished file counts as lag |
+| `RequestBodyTest` | Advances the clock by an hour before it expects 429 | Stricter |
+| Ten marks of expected failures | Removed | Limits and workloads are unchanged |

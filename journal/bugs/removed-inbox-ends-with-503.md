@@ -11,3 +11,7 @@
 **Test:** `ReaderServiceTest.inboxOfARemovedMemberEndsWithItsLastWatermark`, `RecordSourceTest.lastWatermarkPrecedesTheFailure` and `FeedPoolTest.streamWhoseKeyHasNoFreeConnectionIsReportedAsBusy`.
 
 **Cost:** None.
+
+**A hole in this fix,** found by an independent test: near validators refused the stream before their status had been verified, and the refusal closed that connection. So the end was never proved, and five of six Kafka tasks
+failed without the last watermark. A stream's `REVOKED` now counts only after a further status on the same connection, which costs one round trip.
+`InboxReaderTest.provesTheEndOfARemovedMembersInboxAlthoughTheRefusalsPrecedeTheHeads` covers it.

@@ -152,6 +152,10 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     public volatile UnaryOperator<GatewayStatus> gatewayStatusFilter = UnaryOperator.identity();
 
+    /** As at the end of a removed member's inbox. */
+    public volatile boolean revokesInboxStreams;
+
+    public volatile boolean hasRevokedInboxStream;
     public volatile boolean answersDirectoryRequests = true;
     public volatile UnaryOperator<DirectoryPage> directoryFilter = UnaryOperator.identity();
     public volatile UnaryOperator<InboxStatus> inboxStatusFilter = UnaryOperator.identity();
@@ -361,6 +365,11 @@ public final class FakeValidator extends NausetGrpc.NausetImplBase {
 
     @Override
     public void readInbox(ReadInboxRequest request, StreamObserver<InboxChunk> responses) {
+        if (revokesInboxStreams) {
+            hasRevokedInboxStream = true;
+            responses.onError(ApiErrors.toException(ApiErrors.createError(ErrorCode.REVOKED, "test")));
+            return;
+        }
         int memberIndex = CALLER.get().memberIndex();
         AtomicLong nextOrdinal = new AtomicLong(request.getFromOrdinal());
         AtomicInteger blockIndex = new AtomicInteger();

@@ -364,6 +364,31 @@ class InboxReaderTest {
         assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessage("UNAVAILABLE: the reader is closed");
     }
 
+    @Test
+    void provesTheEndOfARemovedMembersInboxAlthoughTheRefusalsPrecedeTheHeads() throws Exception {
+        try (FakeCluster largeCluster = new FakeCluster(7, 1);
+                InboxReader reader =
+                        InboxReader.open(largeCluster.getContext(), largeCluster.getReaderCredentials(), keyring, 1)) {
+            largeCluster.orderInstruction(0, Attributes.NONE.withRecipients(List.of(0)));
+            EpochProof proof = largeCluster.createEpochProof(
+                    new ProposalBuilder(largeCluster.getContext().getCommittee(), 0)
+                            .removeMember(0)
+                            .build(),
+                    5);
+            largeCluster.getValidators().forEach(validator -> {
+                validator.setEpochProofs(proof);
+                validator.revokesInboxStreams = true;
+                validator.inboxStatusFilter =
+                        status -> validator.hasRevokedInboxStream ? status : InboxStatus.getDefaultInstance();
+            });
+
+            assertThatThrownBy(() -> reader.readBlock(FakeCluster.TIMEOUT)).hasMessageStartingWith("REVOKED");
+
+            assertThat(reader.isComplete()).isTrue();
+            assertThat(reader.getWatermark()).isAfter(Instant.EPOCH);
+        }
+    }
+
     private InboxReader openReader(long fromOrdinal) {
         return InboxReader.open(cluster.getContext(), cluster.getReaderCredentials(), keyring, fromOrdinal);
     }

@@ -56,6 +56,7 @@ final class EntryCall<RequestT, ChunkT extends Message> {
     private boolean hasProgress;
 
     private boolean isPaused;
+    private boolean isEndReported;
     private boolean isClosed;
 
     /** Must run on eventLoop. No handler is called after {@link #close}. */
@@ -132,7 +133,10 @@ final class EntryCall<RequestT, ChunkT extends Message> {
             return;
         }
         if (endError != null && pendingBlocks.isEmpty()) {
-            failureHandler.accept(endError);
+            if (!isEndReported) {
+                isEndReported = true;
+                failureHandler.accept(endError);
+            }
         } else if (!isChunkRequested
                 && !isPaused
                 && headerCheck.isDone()

@@ -361,7 +361,7 @@ public final class ReaderDriver implements AutoCloseable {
         try {
             Supplier<ReaderProtocol.Status> decoder = ClientException.joinCall(reply);
             errors.recordAuthentication(getValidatorIndex(linkIndex));
-            verifyStatus(linkIndex, decoder.get());
+            verifyStatus(linkIndex, decoder.get(), () -> {});
         } catch (ClientException error) {
             if (selector.handleStatusFailure(linkIndex, getNowMillis())) {
                 recordError(linkIndex, error, false);
@@ -371,12 +371,13 @@ public final class ReaderDriver implements AutoCloseable {
         }
     }
 
-    /** Only a checkpoint above all known ones is worth a pairing check. */
-    private void verifyStatus(int linkIndex, ReaderProtocol.Status status) {
+    /** Only a checkpoint above all known ones is worth a pairing check. continuation follows unless the link has failed. */
+    private void verifyStatus(int linkIndex, ReaderProtocol.Status status, Runnable continuation) {
         selector.addReceivedBytes(status.replyBytes());
         Checkpoint checkpoint = status.checkpoint();
         if (checkpoint == null || !tip.isBelow(checkpoint.header(), status.endPosition())) {
             selector.handleStatus(linkIndex, Math.min(status.endPosition(), tip.endPosition()), getNowMillis());
+            continuation.run();
             return;
         }
         CompletableFuture<Boolean> verdict = context.verifyCheckpoint(checkpoint);
@@ -396,6 +397,7 @@ public final class ReaderDriver implements AutoCloseable {
                 tip = new Tip(header.height(), status.endPosition(), header.timestampMillis());
             }
             selector.handleStatus(linkIndex, status.endPosition(), getNowMillis());
+            continuation.run();
         });
     }
 
@@ -415,7 +417,30 @@ public final class ReaderDriver implements AutoCloseable {
         recordError(linkIndex, error, true);
     }
 
+    /** A validator also ends a removed member's inbox with REVOKED. Its status proves that end, so it is read before the refusal counts. */
     private void handleStreamEnd(int linkIndex, ClientException error) {
+        EntryCall<?, ?> call = calls.get(linkIndex);
+        if (error.getCode() != ErrorCode.REVOKED) {
+            failStream(linkIndex, error);
+            return;
+        }
+        Runnable failure = () -> scheduleEvent(() -> {
+            if (Objects.equals(call, calls.get(linkIndex))) {
+                failStream(linkIndex, error);
+            }
+        });
+        CompletableFuture<Supplier<ReaderProtocol.Status>> reply = protocol.requestStatus(
+                Objects.requireNonNull(connections.get(linkIndex)), tip.height(), STATUS_TIMEOUT);
+        runWhenDone(linkIndex, reply, () -> {
+            try {
+                verifyStatus(linkIndex, ClientException.joinCall(reply).get(), failure);
+            } catch (ClientException | MalformedException statusError) {
+                failure.run();
+            }
+        });
+    }
+
+    private void failStream(int linkIndex, ClientException error) {
         closeFailedLink(linkIndex, error);
         recordError(
                 linkIndex,

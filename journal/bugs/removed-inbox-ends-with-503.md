@@ -15,3 +15,4 @@
 **A hole in this fix,** found by an independent test: near validators refused the stream before their status had been verified, and the refusal closed that connection. So the end was never proved, and five of six Kafka tasks
 failed without the last watermark. A stream's `REVOKED` now counts only after a further status on the same connection, which costs one round trip.
 `InboxReaderTest.provesTheEndOfARemovedMembersInboxAlthoughTheRefusalsPrecedeTheHeads` covers it.
+The TypeScript reader had the same race, and has the same fix. Its test is "learns a removed member's last head…" in `readers.test.ts`.

@@ -8,7 +8,7 @@ import { createEndQuery } from "../cluster/end-query.js";
 import { type Link, LinkPool } from "../cluster/link-pool.js";
 import { queryCommitteeWithRetries } from "../cluster/quorum.js";
 import { ClientError } from "../errors.js";
-import type { Channel } from "../transport/channel.js";
+import { type Channel, getApiErrorCode } from "../transport/channel.js";
 import type { Head, VerifiedBlock } from "../wire/block.js";
 import { decodeUnverifiedHeader } from "../wire/checkpoint.js";
 import { computeFaultBound } from "../wire/epoch.js";
@@ -191,21 +191,23 @@ export class Follower {
   }
 
   private async pollHeads(link: Link): Promise<void> {
-    const getKnownHeight = () => this.newestHead?.header.height ?? 0n;
     while (!link.signal.aborted) {
-      await this.pool.callLink(link, async (signal) => {
-        const report = await this.feed.requestHead(link.channel, getKnownHeight(), signal);
-        this.reportedEndIndexes.set(link, report.endIndex);
-        if (report.checkpoint.length > 0 && decodeUnverifiedHeader(report.checkpoint).height > getKnownHeight()) {
-          this.recordHead(report.verifyHead());
-        }
-      });
+      await this.pool.callLink(link, (signal) => this.pollHead(link, signal));
       if (this.source === undefined) {
         this.selectSource();
       }
       // All polls start together, so that most return one checkpoint, which is verified once.
       const delayMillis = POLL_INTERVAL_MILLIS - (this.cluster.clock.getMillis() % POLL_INTERVAL_MILLIS);
       await waitForDelay(this.cluster.clock, delayMillis + 1, link.signal).catch(() => {});
+    }
+  }
+
+  private async pollHead(link: Link, signal: AbortSignal): Promise<void> {
+    const getKnownHeight = () => this.newestHead?.header.height ?? 0n;
+    const report = await this.feed.requestHead(link.channel, getKnownHeight(), signal);
+    this.reportedEndIndexes.set(link, report.endIndex);
+    if (report.checkpoint.length > 0 && decodeUnverifiedHeader(report.checkpoint).height > getKnownHeight()) {
+      this.recordHead(report.verifyHead());
     }
   }
 
@@ -293,6 +295,14 @@ export class Follower {
       }
       throw new Error("the validator ended the stream");
     } catch (error) {
+      if (this.source === source && this.feed.endsWithRemoval && getApiErrorCode(error) === "REVOKED") {
+        // That also ends a removed member's inbox. The head has the last watermark, so it is read before the refusal counts.
+        await this.pool.callLink(link, async (callSignal) => {
+          await this.pollHead(link, callSignal);
+          await this.cluster.fetchEpochs(link.channel, callSignal);
+          this.checkEnd();
+        });
+      }
       if (this.source === source) {
         this.source = undefined;
         this.failureMillis.set(link.validatorIndex, this.cluster.clock.getMillis());

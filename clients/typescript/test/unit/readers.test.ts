@@ -239,6 +239,22 @@ test("ends a removed member's inbox at its last head, although no validator repo
   await assert.rejects(cluster.waitForResult(readForever()), { code: "REVOKED" });
 });
 
+test("learns a removed member's last head, although the streams' refusals precede the next poll", async (context) => {
+  const cluster = new FakeCluster(context, 7);
+  addEntries(cluster, 2);
+  const reader = cluster.openInboxReader(undefined, 0n);
+  await cluster.waitForResult(readEntries(cluster, reader, 0, 2));
+  await cluster.clock.advanceTime(2_100);
+  cluster.ledger.startEpoch({ members: cluster.ledger.committee.members.filter((member) => member.memberIndex !== 1) });
+  cluster.setAllFaults({ errorCodes: { ReadInbox: "REVOKED" } });
+  // The removed member's own validator, which is the source, ends its stream.
+  cluster.validators[1]!.setFaults({ isDown: true });
+  const readForever = async () => {
+    for (;;) await reader.readBlock();
+  };
+  await assert.rejects(cluster.waitForResult(readForever()), { code: "REVOKED", message: /the member is removed/ });
+});
+
 test("serves timers between the blocks that have arrived together", async (context) => {
   const cluster = new FakeCluster(context);
   [1, 1, 1, 1, 1].forEach((count) => addEntries(cluster, count));

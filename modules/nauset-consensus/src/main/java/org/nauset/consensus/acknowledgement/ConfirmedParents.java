@@ -390,7 +390,7 @@ public final class ConfirmedParents implements ParentPolicy {
         public void releaseNeededUnit(UnitState state) {
             UnitVote vote = Objects.requireNonNull(findVote(state));
             if (vote.confirmation == StagedPayloads.Confirmation.USED) {
-                payloads.penalizeCreator(vote.getCreator());
+                payloads.penalizeRepeatedUse(vote.state.unit, vote.stagedDigest);
             }
             releaseUnit(vote);
         }

@@ -79,6 +79,8 @@ public final class StagedPayloads {
         void receiveUnit(int peer, UnitMessage message, VerifiedUnit unit);
     }
 
+    private record RepeatedUse(AdmittedUnit unit, Digest stagedDigest) {}
+
     private final CoreContext context;
     private final UnitGraph graph;
     private final PayloadPacer pacer;
@@ -94,6 +96,9 @@ public final class StagedPayloads {
     private final long[] deliveredRounds;
     private final long[] missingRounds;
     private final long[] penaltyEndRounds;
+    /** The only cause of the penalty, if a further confirmation could still cover that unit. */
+    private final @Nullable RepeatedUse[] repeatedUses;
+
     private final long[] expensiveEndRounds;
     private final double[] droppedSizes;
 
@@ -122,6 +127,7 @@ public final class StagedPayloads {
         deliveredRounds = new long[context.getValidatorCount()];
         missingRounds = new long[context.getValidatorCount()];
         penaltyEndRounds = new long[context.getValidatorCount()];
+        repeatedUses = new RepeatedUse[context.getValidatorCount()];
         expensiveEndRounds = new long[context.getValidatorCount()];
         droppedSizes = new double[context.getValidatorCount()];
     }
@@ -260,9 +266,12 @@ public final class StagedPayloads {
         return slots.findSlot(unit.getHeader(), isMatch) == null ? Confirmation.NONE : Confirmation.USED;
     }
 
-    /** Call if a round has needed a unit of creator whose confirmation was {@link Confirmation#USED}. */
-    public void penalizeCreator(int creator) {
-        penaltyEndRounds[creator] = graph.getQuorumRound() + PENALTY_ROUNDS;
+    /** Call if a round has needed a unit whose confirmation was {@link Confirmation#USED}. */
+    public void penalizeRepeatedUse(AdmittedUnit unit, Digest stagedDigest) {
+        int creator = unit.getReference().creator();
+        boolean wasPenalized = isPenalized(creator);
+        penalizeCreator(creator);
+        repeatedUses[creator] = wasPenalized ? null : new RepeatedUse(unit, stagedDigest);
     }
 
     /** Returns the cheapest message that gives peer an admitted unit. */
@@ -291,6 +300,26 @@ public final class StagedPayloads {
                 slot -> slot.isUnused()
                         && slot.votes.isSelected(stagedDigest)
                         && (slot.earlyUnit == null || slot.earlyUnit.equals(header.getReference())));
+    }
+
+    private void penalizeCreator(int creator) {
+        penaltyEndRounds[creator] = graph.getQuorumRound() + PENALTY_ROUNDS;
+        repeatedUses[creator] = null;
+    }
+
+    /** An honest creator can stage equal bytes twice, and the second confirmation can trail its unit. That unit then uses it. */
+    private void revokePenaltyIfConfirmed(PayloadSlot slot) {
+        RepeatedUse use = repeatedUses[slot.creator];
+        if (use != null
+                && slot.unit == null
+                && (slot.isUnused() || use.unit().getReference().equals(slot.receivedUnit))
+                && slot.votes.isSelected(use.stagedDigest())
+                && slots.findSlot(use.unit().getHeader(), slot::equals) != null) {
+            slots.recordUse(slot, use.unit());
+            fetcher.removeFetch(slot.createKey(use.stagedDigest()), -1);
+            penaltyEndRounds[slot.creator] = 0;
+            repeatedUses[slot.creator] = null;
+        }
     }
 
     private void markExpensive(int creator) {
@@ -365,6 +394,7 @@ public final class StagedPayloads {
             addOwnVote(slot, digestPrefix, ownFlags);
         } else if (!slot.isConfirmed && slot.votes.hasQuorum()) {
             slot.isConfirmed = true;
+            revokePenaltyIfConfirmed(slot);
             callbacks.handleConfirmedPayload(slot.creator);
         }
     }

@@ -214,8 +214,9 @@ public final class StagingMode {
         }
         // Otherwise creators may already have stopped staging.
         if (endRound <= reachedRound + GRACE_ROUND_COUNT) {
+            // The previous period may have been a liar's short demand, which must not lower the duration.
             ownDemandRounds = endRound > 0 && reachedRound < endRound + REPETITION_ROUNDS
-                    ? Math.clamp(REPETITION_FACTOR * (endRound - firstRound), MIN_OWN_DEMAND_ROUNDS, MAX_DEMAND_ROUNDS)
+                    ? Math.clamp(REPETITION_FACTOR * (endRound - firstRound), ownDemandRounds, MAX_DEMAND_ROUNDS)
                     : MIN_OWN_DEMAND_ROUNDS;
             firstRound = reachedRound + GRACE_ROUND_COUNT + 1;
         }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
@@ -181,6 +182,57 @@ class StagedPayloadsTest {
         observeVotes(0, votes::add);
         stagePayload(createFullPayload(), List.of(0));
         assertThat(votes).isEmpty();
+    }
+
+    /** An honest creator does this with a repeated control record. Validator 0 needs the second unit before it has its confirmation. */
+    @Test
+    void lateConfirmationOfAnEqualPayloadEndsThePenalty() {
+        startWithLiar();
+        Bytes payload = createFullPayload();
+        stagePayload(payload, List.of(0, 1, 2));
+        liar.network.broadcast(signUnit(payload));
+        cluster.waitForIdenticalBlocks(12);
+        cluster.delayDeliveries(
+                delivery -> delivery.recipient() == 0 && delivery.message() instanceof PayloadVotes ? 1000 : 0);
+        PayloadKey key = stagePayload(payload, List.of(0, 1, 2));
+        liar.network.broadcast(createVotes(key, HELD_AND_CONFIRMED));
+        UnitMessage second = signUnit(payload);
+        liar.network.broadcast(second);
+        cluster.runFor(1500);
+        cluster.delayDeliveries(_ -> 0);
+        assertThat(isOrdered(second)).isTrue();
+        Set<PayloadKey> votedKeys = new HashSet<>();
+        observeVotes(0, vote -> votedKeys.add(vote.key()));
+
+        PayloadKey nextKey = stagePayload(createFullPayload(), List.of(0));
+
+        assertThat(votedKeys).contains(nextKey);
+    }
+
+    /** Its last payloads have missed a peer, so it counts as a withholder whose open payloads wait for their units. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void creatorThatRestartsDuringStagingHasItsNextPayloadsOrdered() {
+        startCluster(_ -> {});
+        cluster.dropDeliveries(delivery ->
+                delivery.sender() == 0 && delivery.recipient() == 3 && delivery.message() instanceof StagedPayload);
+        submitFullEnvelopes(20);
+        cluster.runFor(1000);
+        cluster.delayDeliveries(
+                delivery -> delivery.recipient() == 0 && delivery.message() instanceof PayloadVotes ? 1000 : 0);
+        submitFullEnvelopes(4);
+        cluster.stopValidator(0);
+        cluster.runFor(1000);
+        cluster.dropDeliveries(_ -> false);
+        cluster.delayDeliveries(_ -> 0);
+        cluster.startValidator(0);
+        cluster.runFor(500);
+        long position = cluster.getStatus(1).nextPosition();
+
+        submitFullEnvelopes(4);
+        cluster.runFor(3000);
+
+        assertThat(cluster.getStatus(1).nextPosition() - position).isGreaterThanOrEqualTo(4L * FULL_PAYLOAD_COUNT);
     }
 
     @Test

@@ -199,6 +199,30 @@ class StagingDemandTest {
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
     }
 
+    @Test
+    void shortDemandOfALiarDoesNotResetTheEscalation() {
+        startCluster(script -> script.byzantineIndexes = List.of(6));
+        ByzantinePeer liar = cluster.getByzantinePeer(6);
+        long[] endRound = {0};
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.message() instanceof StagingDemand demand) {
+                endRound[0] = Math.max(endRound[0], demand.endRound());
+            }
+        });
+        for (int roundCount : List.of(256, 2)) {
+            liar.network.broadcast(new StagingDemand(cluster.getStatus(0).quorumRound() + roundCount));
+            cluster.runFor(100);
+            cluster.waitForHeight(endRound[0] + 2);
+        }
+        UnitMessage large = signLargeUnit(liar);
+        long round = cluster.pauseRounds();
+
+        List.of(large, liar.signUnit(round, Bytes.EMPTY)).forEach(unit -> liar.network.send(0, unit));
+        cluster.runFor(100);
+
+        assertThat(endRound[0] - round).isGreaterThanOrEqualTo(4 * 256);
+    }
+
     /** The units that it had admitted are ordered in the snapshot, and it never sees their successors. */
     @Test
     void validatorThatInstallsASnapshotCausesNoDemand() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +86,25 @@ class WithholdingReportTest {
 
         assertThat(ScriptedCluster.listEntries(cluster.waitForIdenticalBlocks(20)))
                 .hasSize(1);
+    }
+
+    /** A validator drops the messages of its first connections while it is two epochs behind. */
+    @Test
+    void unchangedReportIsRepeated() {
+        withholdUnits(_ -> 0);
+        cluster.runFor(2000);
+        Set<Integer> reporters = new TreeSet<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.recipient() == 0
+                    && delivery.message() instanceof WithholdingReport report
+                    && report.creators().get(CREATOR)) {
+                reporters.add(delivery.sender());
+            }
+        });
+
+        cluster.runFor(1500);
+
+        assertThat(reporters).containsExactly(1, 2, 3, 4, 5);
     }
 
     @Test

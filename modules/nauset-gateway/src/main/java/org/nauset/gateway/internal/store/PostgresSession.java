@@ -21,6 +21,8 @@ final class PostgresSession {
             SET plan_cache_mode = force_generic_plan; SET client_min_messages = warning
             """;
 
+    private static final String INDEX_CORRUPTED_STATE = "XX002";
+
     private PostgresSession() {}
 
     /**
@@ -49,6 +51,10 @@ final class PostgresSession {
                                         + " hold journals of this gateway; expected currentSchema=NAME in the URL");
             }
             statement.execute("SET search_path = " + schemas.get(0));
+            if (!queryValues(connection, "SELECT 1 WHERE to_regclass('nauset_gateway') IS NOT NULL")
+                    .isEmpty()) {
+                List<String> unusedOwners = readOwners(connection, schemas.get(0));
+            }
             return schemas.get(0);
         }
     }
@@ -65,6 +71,23 @@ final class PostgresSession {
         return values;
     }
 
+    /** Rebuilds the header table's index if it is damaged. The table has one row, and every other repair needs it. */
+    private static List<String> readOwners(Connection connection, String schema) throws SQLException {
+        String table = schema + ".nauset_gateway";
+        String query = "SELECT owner FROM " + table + " WHERE id = 1";
+        try {
+            return queryValues(connection, query);
+        } catch (SQLException exception) {
+            if (!INDEX_CORRUPTED_STATE.equals(exception.getSQLState())) {
+                throw exception;
+            }
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("REINDEX TABLE " + table);
+            }
+            return queryValues(connection, query);
+        }
+    }
+
     private static List<String> listJournalSchemas(Connection connection, JournalIdentity identity)
             throws SQLException {
         List<String> schemas = new ArrayList<>();
@@ -73,8 +96,7 @@ final class PostgresSession {
                 WHERE relname = 'nauset_gateway' AND relkind = 'r' AND relpersistence <> 't'
                   AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(pg_class.oid, 'SELECT')
                 """)) {
-            if (queryValues(connection, "SELECT owner FROM " + schema + ".nauset_gateway")
-                    .contains(identity.formatOwner())) {
+            if (readOwners(connection, schema).contains(identity.formatOwner())) {
                 schemas.add(schema);
             }
         }

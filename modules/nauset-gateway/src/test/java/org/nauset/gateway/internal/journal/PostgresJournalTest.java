@@ -11,8 +11,10 @@ import static org.nauset.gateway.internal.store.PostgresDatabases.queryValue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -227,6 +229,21 @@ class PostgresJournalTest {
         } finally {
             System.clearProperty("org.postgresql.pgpassfile");
         }
+    }
+
+    @Test
+    void damagedIndexOfTheHeaderTableIsRebuilt() throws Exception {
+        holder.releaseJournal();
+        try (Connection connection = DriverManager.getConnection(databases.getUrl("a"));
+                Statement statement = connection.createStatement()) {
+            // The new index file is not in the server's buffers.
+            statement.execute("REINDEX TABLE nauset_gateway");
+            ResultSet row = statement.executeQuery("SELECT pg_relation_filepath('nauset_gateway_pkey')");
+            row.next();
+            Files.write(server.getDataDirectory().resolve(row.getString(1)), new byte[8192], StandardOpenOption.WRITE);
+        }
+
+        assertThat(standby.tryTakeJournal(true).getState()).isEqualTo(STATE);
     }
 
     private static String queryUser(String url) throws SQLException {

@@ -1,10 +1,10 @@
 package org.nauset.gateway.internal.session;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.nauset.client.ClientException;
 import org.nauset.client.gateway.AdmissionLimit;
@@ -22,7 +22,7 @@ final class WaitingRequests {
 
     private final GatewayClock clock;
     private final Queue<WaitingRequest> queue = new ArrayDeque<>();
-    private final Multiset<Bytes> keyDigests = HashMultiset.create();
+    private final Map<Bytes, Integer> requestCountByKeyDigest = new HashMap<>();
     private long payloadBytes;
     private AdmissionLimit limit = AdmissionLimit.NONE;
 
@@ -54,7 +54,8 @@ final class WaitingRequests {
                 break;
             }
             queue.remove();
-            keyDigests.remove(request.getKeyDigest());
+            requestCountByKeyDigest.computeIfPresent(
+                    request.getKeyDigest(), (digest, count) -> count == 1 ? null : count - 1);
             payloadBytes -= request.payload().getLength();
             if (decision == Decision.ACCEPT) {
                 admittedRequests.add(request);
@@ -83,7 +84,7 @@ final class WaitingRequests {
     }
 
     boolean hasKey(Bytes keyDigest) {
-        return keyDigests.contains(keyDigest);
+        return requestCountByKeyDigest.containsKey(keyDigest);
     }
 
     void addRequest(Request request) {
@@ -95,7 +96,7 @@ final class WaitingRequests {
             return;
         }
         queue.add(new WaitingRequest(request, clock.getMonotonicMillis()));
-        keyDigests.add(request.getKeyDigest());
+        requestCountByKeyDigest.merge(request.getKeyDigest(), 1, Integer::sum);
         payloadBytes += request.payload().getLength();
     }
 

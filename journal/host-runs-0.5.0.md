@@ -157,3 +157,66 @@ With 21 killed, the p99 is within twice its limit. Under active liars the bottle
 | No fault, 886 ms | Unproven. Gateways that have left their member's validator seem not to return | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Fourteen of those 19 validators accepted about half of their member's load or less, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
 
 **Wrong guess:** that the runs on `global` would fit after the others. Their hosts were started, and given back unused.
+
+## Third series: the decision on staged payloads
+
+**Questions.** Why did gateways leave their validators? Does version 5 beat version 4 on the same hosts, with the new gateways? What do the CPU-bound onsets and starts spend their time on? Do 30,000 seeds and the planted bugs pass?
+
+One cluster of AMD hosts as before, with six-core load hosts. The trials below had 25 s of load, a fault from second 10, and a drain of 15 s. Their hosts were stopped 20 s after the drain, so under floods up to half of the orders were not read;
+*Orders* counts the others, and none conflicted. The builds are `c637eee8` to `973120f9`, each with the switches named. *Inline* is `-XX:FreqInlineSize=100 -XX:MaxInlineLevel=7 -XX:InlineSmallCode=1000`, *inline 2* the same with 50, 5 and 600,
+and *traps* `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`.
+
+| Scenario | Version | Variant | Window | Settled | Refused | Steal | Orders |
+|---|---|---|---|---|---|---|---|
+| No fault | 5 | [Gateways return](bugs/gateways-never-returned-after-a-shortage.md); p99 494 | 519 | | 0 | 0.6 | 64 |
+| The same | 5 | The start-up cache was still training, and one host lagged | 1,125 | | 0 | 0.4 | 64 |
+| Mixed lies | 5 | | 7,383 | 1,732 | 2 | 0.3 | 43 |
+| | 5 | Traps | 5,979 | | 0 | 0.4 | 42 |
+| | 5 | Traps, inline | 6,203 | 1,291 | 0 | 0.4 | 43 |
+| | 5 | The same; checks and clients above the compiler | 6,595 | | 0 | 1.7 | 43 |
+| | 5 | Traps, inline; A | 8,035 | | 383 | 0.4 | 43 |
+| | 5 | Inline 2; D | 8,591 | | 3 | 0.5 | 43 |
+| | 4 | | 8,663 | 2,373 | 15 | 0.7 | 37 |
+| | 4 | Inline 2; reports | 6,519 | 1,515 | 206 | 0.5 | 42 |
+| Full units to 22 | 5 | | 8,735 | 4,599 | 471 | 0.5 | 22 |
+| | 5 | A, with a burst | 10,375 | 4,491 | 16,070 | 0.4 | 29 |
+| | 5 | Traps, inline; checks and clients above the compiler | 9,119 | | 101 | 0.5 | 33 |
+| | 5 | Traps, inline; A | 8,591 | | 105 | 0.5 | 35 |
+| | 5 | The same without A's wait, and with half the pool | 8,247 | | 10 | 0.4 | 42 |
+| | 5 | Traps, inline; B, with a wait of 1,500 ms | 8,087 | | 12 | 1.3 | 38 |
+| | 5 | The same with a burst and half the pool | 8,159 | 2,757 | 18 | 0.6 | 42 |
+| | 5 | Inline 2; C | 3,339 | 1,214 | 0 | 0.6 | 43 |
+| | 5 | Inline 2; D | 14,783 | 7,151 | 17,773 | 0.3 | 19 |
+| | 4 | | **2,623** | 1,480 | 0 | 1.2 | 43 |
+| Full units to 3 | 4 | Inline 2; reports | **2,329** | 915 | 0 | 0.3 | 43 |
+| Unattested flood | 5 | Inline 2; B | 4,215 | 1,973 | 121 | 0.3 | 40 |
+| | 5 | Inline 2; D | 19,631 | 15,087 | 79,547 | 0.5 | 16 |
+| | 4 | Inline 2; reports | **2,687** | 1,174 | 0 | 0.8 | 42 |
+| 60 KB to 3 | 5 | Inline 2; B | 3,593 | 1,728 | 0 | 0.9 | 43 |
+| | 4 | Inline 2; reports | 5,039 | 1,091 | 55 | 0.7 | 43 |
+| 60 KB to 11 | 5 | Inline 2; B | **2,863** | 2,793 | 0 | 1.1 | 42 |
+| | 4 | Inline 2; reports. No round for 5 s | 12,079 | 12,351 | 0; 148 unfinished | 0.4 | 28 |
+
+One further run of mixed lies is void: its gateways started beside the previous run's validators, and a fifth of them closed.
+
+| Variant | Rule | Outcome |
+|---|---|---|
+| Reports | Version 4's rules with version 5's [withholding reports](withholding-reports.md): what would ship without staging | It repairs three recipients, and not eleven, whom no majority reports |
+| A | The pacer of unstaged units has no burst, votes for units pass 3,000 signatures a second, and a round waits 600 ms for an expected unit before it takes an unconfirmed one | No gain. One confirmed unit of a liar has the others as parents, so all 35 of the first two rounds were linked, as before |
+| B | No burst and that wait; a unit near a demand's start is confirmed only if nearly all hold it | 15 units were linked, and blocks no longer waited 2.6 s for checks. The window stayed, because a staged attempt took 2 s and a censored envelope needs two |
+| C | B, and units that exceed the pacer need votes instead of causing a demand | 3.3 s once. A busy honest creator then needed votes in every round |
+| D | C, but a creator leaves that state with its last deferred unit ([patch](staged-payloads/votes-for-excess-units.patch), which also demands staging for a confirmed unit; the runs did not) | Far worse. The round's exceptions let a flood in for as long as it lasted, and the demand came late. **A to D were all dropped** |
+
+### The compiler
+
+During the first 8 s of lies, the optimizing compiler ran for 0.65 to 0.8 cores of the median host, more than any other thread, and the first-tier one for 0.1. After a cold start they took 0.87 and 0.28 for 14 s. These cold starts had the start-up cache,
+and count from the first quorum.
+
+| Options | Optimizing compiler, cores | Window | Refused in all | Second from which every p50 is below 3 s |
+|---|---|---|---|---|
+| Default | 0.87 | 14,135 | 218,480 | 13 |
+| Traps, inline | 0.64 | 13,287 | 29,335 | 7 |
+| **Inline 2** | 0.45 | 13,279 | 429 | 6 |
+| Inline 2, with the gateways that postpone their standbys (`9b8d4a68`) | | 14,887 | 7,049 | 10 |
+
+In the third row two validators started 26 s late, and had not backfilled their history when the run ended; the history check reported that.

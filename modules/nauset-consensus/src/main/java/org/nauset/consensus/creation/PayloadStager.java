@@ -93,6 +93,7 @@ public final class PayloadStager extends PayloadSender {
     private final CoreContext context;
     private final PayloadPipeline.Uplink uplink;
     private final EnvelopeQueue queue;
+    private final OwnEnvelopes ownEnvelopes;
     private final StagedPayloads payloads;
     private final StagingMode mode;
     private final Deque<Staged> stagedContents = new ArrayDeque<>();
@@ -112,10 +113,12 @@ public final class PayloadStager extends PayloadSender {
             CoreContext context,
             PayloadPipeline.Uplink uplink,
             EnvelopeQueue queue,
+            OwnEnvelopes ownEnvelopes,
             StagedPayloads payloads,
             StagingMode mode) {
         this.mode = mode;
         this.queue = queue;
+        this.ownEnvelopes = ownEnvelopes;
         this.context = context;
         this.uplink = uplink;
         this.payloads = payloads;
@@ -217,6 +220,8 @@ public final class PayloadStager extends PayloadSender {
     private void updateReadiness(long round) {
         Staged oldest = stagedContents.peek();
         if (oldest != null && isExpired(oldest, round) && unitCount - oldest.unitIndex < MIN_EXPIRY_UNIT_COUNT) {
+            // Envelopes return in the order in which they have left the queue.
+            ownEnvelopes.requeueBelow(round);
             requeueContents();
         }
         for (Staged staged : stagedContents) {

@@ -430,6 +430,26 @@ class StagedPayloadsTest {
         assertAllFinal();
     }
 
+    /** The simulator fails the test if the staged envelopes return to the queue ahead of those in the undelivered unit. */
+    @Test
+    void expiredPayloadReturnsAfterTheEnvelopesOfAnEarlierOpenUnit() {
+        startCluster(script -> script.gcDepth = 200);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0
+                && (delivery.message() instanceof StagedPayload || delivery.message() instanceof UnitMessage));
+        cluster.submitEnvelope(0, cluster.signInstructions(nextSequence++, "small"));
+        cluster.runFor(200);
+        submitFullEnvelopes(2);
+        cluster.limitRounds(0, 0);
+        cluster.waitForHeight(cluster.getReportedHeight() + StagingLimits.MAX_AGE_ROUNDS + 10);
+
+        cluster.resumeRounds();
+        cluster.runFor(100);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(3000);
+
+        assertAllFinal();
+    }
+
     @Test
     void unitsAreConfirmedAgainAfterARestartOfAll() {
         startCluster(_ -> {});

@@ -62,3 +62,6 @@ It takes 5.3 s after the change, and 2.1 s from 10 s on. An earlier verdict does
 
 None was kept, because each lets one or two liars refuse a file. Validators tell a member that it exceeds its share only after blocks or a wait of 1 s have shown that, and by then the gateways have accepted 2.5 s of the capacity.
 A call that answers at once cannot tell the first second of an overload from a file that the cluster would take, and the manual promises that it accepts such a file. It could block instead, but the manual also promises that it does not.
+
+**On 64 hosts it is far worse than in the model.** One run of `t8-overload-3x-submit`, after this change, refused almost nothing for 3 s and needed 7 s to refuse most of the excess. Its worst window was 24 s, and its median still 4 s after 14 s.
+The validators used only 2 cores, while the load generators lagged by 2.0 s, of which 1.8 s were in the library. So the gateways' own event loops were probably saturated, and reached their verdict late. That was not traced, and no run has `submit` before the change.

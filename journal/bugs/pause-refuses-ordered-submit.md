@@ -12,3 +12,6 @@ and only raised its threshold meanwhile. When the recovery ended, the lower thre
 **Cost.** An overload that only the backlog shows is noticed up to 3.5 s later, if it follows a disruption.
 
 **Test.** `OverloadMonitorTest.backlogOfAPauseCausesNoRefusalWhenTheRecoveryEnds`.
+
+**Still open.** After the fix, the reproduction refused 366 payments in one of its four pauses, 18 to 20 s after it. Two validators were idle 6 s after that pause, so two gateways had probably moved to one validator, whose capacity
+hardly exceeded their load. That was not traced. `OverloadMonitorTest.backlogOfAPauseThatDoesNotShrinkCausesNoRefusal` is expected to fail, but shows only the refusal, and not the choice of the validator.

@@ -28,6 +28,16 @@ With the committed model, three seeds of `submitAsync` went from 3.24, 3.62 and 
 | A second link after a grant of 300 ms, or a round trip of 400 ms | No gain |
 | Overdue instructions that can still keep 3 s go before older ones | 0.27 s less from the quorum, and 0.25 s more for the backlog |
 
+On 64 hosts, one run each, with the same compiler options, but with other changes between the builds:
+
+| Cold start | Worst window from the start (s) | Refused | Connections per validator after 20 s | Gateways' warnings after 10 s without a receipt | First second with a p99 under 3 s |
+|---|---|---|---|---|---|
+| Before | 14.7 | 429 | Median 870 | 1,393 | 17 |
+| After | 16.3 | 7,049 | Median 303 | 859 | 15 |
+
+**So it saves handshakes, but shows no gain in the worst window.** Runs before it had 429 to 218,480 refusals, with three sets of compiler options. A power loss had 21.0 s and 142,933 refusals, against 23.3 s and 237,587 with other options.
+Gateways still waited 10 s for a first handshake. A saturated event loop gives new handshakes only a quarter of their wait (`FairExecutor`), which is the next thing to try.
+
 **Cost.** A failover in those 25 s needs a handshake. Beside liars that stay up during the outage, the backlog of a power loss took 0.04 to 0.6 s longer.
 
 **Left.** The hosts lack CPU time for about 25 s, of which the compilers take 1.15 cores, so a start still misses the promise. Liars that stay up during an outage, and claim an overload, make gateways refuse a quarter of its backlog in the model, before and after this change.

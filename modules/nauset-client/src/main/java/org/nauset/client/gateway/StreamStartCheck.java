@@ -7,11 +7,11 @@ import java.util.BitSet;
  * outcome for payments that are final. One receipt, or one status without a further receipt, ends the check.
  */
 final class StreamStartCheck {
-    /** Covers a round trip. It bounds the delay from a liar that reports receipts, and then withholds them. */
-    private static final long ANSWER_TIMEOUT_MILLIS = 500;
-
-    /** The same after PRUNED, which closes the link, so that the next answer needs a handshake. */
-    private static final long RECONNECT_TIMEOUT_MILLIS = 1500;
+    /**
+     * Covers a new link, and the 0.5 s that a validator takes to answer PRUNED. It bounds the delay from a liar that reports receipts, and
+     * then withholds them. PRUNED closes a liar's link, so another one then gets the stream.
+     */
+    private static final long ANSWER_TIMEOUT_MILLIS = 1500;
 
     private final BitSet prunedValidators = new BitSet();
 
@@ -29,11 +29,8 @@ final class StreamStartCheck {
     }
 
     void recordPrunedAnswer(int validatorIndex, int faultBound, long nowMillis) {
-        if (!prunedValidators.get(validatorIndex)) {
-            prunedValidators.set(validatorIndex);
-            endMillis =
-                    prunedValidators.cardinality() > faultBound ? Long.MAX_VALUE : nowMillis + RECONNECT_TIMEOUT_MILLIS;
-        }
+        prunedValidators.set(validatorIndex);
+        endMillis = prunedValidators.cardinality() > faultBound ? Long.MAX_VALUE : nowMillis + ANSWER_TIMEOUT_MILLIS;
     }
 
     void recordReceipt() {

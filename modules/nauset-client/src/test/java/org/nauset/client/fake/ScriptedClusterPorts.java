@@ -92,7 +92,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
         IntStream.range(firstIndex, endIndex).forEach(index -> faults.put(index, fault));
     }
 
-    /** As with real validators, a lookup's PRUNED then takes 0.5 s, and a lookup at a frozen one times out. */
+    /** As with real validators, PRUNED then takes 0.5 s more, and a lookup at a frozen one times out. */
     public void enableLookupDelays() {
         hasLookupDelays = true;
     }
@@ -322,7 +322,7 @@ public final class ScriptedClusterPorts extends StalledClusterPorts {
 
         private void streamReceipts(int streamNumber, int fromOrdinal) {
             scheduleReply(
-                    STREAM_DELAY_MILLIS,
+                    STREAM_DELAY_MILLIS + (hasLookupDelays && getFault() == Fault.PRUNED ? PRUNED_DELAY_MILLIS : 0),
                     () -> {
                         if (streamNumber != streamCount
                                 || getFault() == Fault.WITHHOLDING

@@ -227,6 +227,7 @@ class GatewayHistoryTest {
         addPayments(0, 1);
         ports.setFault(Fault.PRUNED, 0, 11);
         ports.setFault(minorityFault, 11, 16);
+        ports.enableLookupDelays();
         Gateway gateway = openGateway(new GatewayStart(0, 1, Map.of(), Set.of()));
         gateway.submit(PAYLOAD);
         CompletableFuture<Submission> result = gateway.submitAsync(PAYLOAD);

@@ -565,15 +565,16 @@ public final class Router {
         if (silenceMillis >= SILENT_TIMEOUT_COUNT * timeoutMillis || waitedMillis >= MAX_ENVELOPE_AGE_MILLIS) {
             return LinkPool.Demand.REPLACEMENT;
         }
+        if (ports.getMillis() < suspensionEndMillis) {
+            // Another validator's status may end the suspension.
+            return LinkPool.Demand.CAPACITY;
+        }
         if (needsLink()) {
             boolean isWindowFull =
                     !isOrdered && pool.findNearest(link -> link.isReady() && !link.window.isRefusing()) != null;
             return isWindowFull ? LinkPool.Demand.CAPACITY : LinkPool.Demand.FAILOVER;
         }
-        if (!hasHadReadyLink
-                || ports.getMillis() < suspensionEndMillis
-                || waitedMillis >= timeoutMillis
-                || (historyCheck != null && historyCheck.needsLink())) {
+        if (!hasHadReadyLink || waitedMillis >= timeoutMillis || (historyCheck != null && historyCheck.needsLink())) {
             return LinkPool.Demand.FAILOVER;
         }
         return LinkPool.Demand.NONE;

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster orders 1,000 instructions per second, and no validator knows credit. Times are simulated. */
 class OverloadMonitorTest {
@@ -55,6 +56,25 @@ class OverloadMonitorTest {
 
     @Test
     void backlogOfAPauseCausesNoRefusalWhenTheRecoveryEnds() {
+        runPauseAndRecovery();
+
+        offerLoad(1, 1000);
+
+        assertThat(refusedCount).as("refusedCount").isZero();
+    }
+
+    /** A known issue: ordered gateways that have moved to one validator drain nothing, although other validators are idle. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backlogOfAPauseThatDoesNotShrinkCausesNoRefusal() {
+        runPauseAndRecovery();
+
+        offerLoad(1, 10_000);
+
+        assertThat(refusedCount).as("refusedCount").isZero();
+    }
+
+    private void runPauseAndRecovery() {
         offerLoad(1, 5000);
         for (long endMillis = nowMillis + 6000; nowMillis < endMillis; nowMillis++) {
             arrivalMillis.add(nowMillis);
@@ -62,10 +82,6 @@ class OverloadMonitorTest {
         recoveryEndMillis = nowMillis + RECOVERY_MILLIS;
         offerLoad(1, RECOVERY_MILLIS);
         Preconditions.checkState(refusedCount == 0, "refusedCount=%s in the recovery; expected 0", refusedCount);
-
-        offerLoad(1, 1000);
-
-        assertThat(refusedCount).as("refusedCount").isZero();
     }
 
     private void offerLoad(int countPerMillisecond, int durationMillis) {

@@ -74,6 +74,8 @@ class ReconfigureProcessTest {
         runCommand("submit --config=$D/gateways/3.toml").assertFailure("revoked");
         runCommand("reconfigure cancel --config=$D/members/1/member.toml")
                 .assertFailure("0 validators have reported their state", "NOT_ENROLLED");
+        runCommand("reconfigure status --config=$D/members/1/member.toml --wait-for-epoch=0 --timeout-seconds=1")
+                .assertFailure("the epoch is unknown after timeout_seconds=1");
         assertThat(runCommand("status --config=$D/reader.toml").parseLines())
                 .extracting(line -> line.get("validator_index").asInt())
                 .containsExactly(0, 1, 2, 4);

@@ -163,16 +163,17 @@ public final class ReconfigureCommand {
                     Path epochsFile,
             @Option(
                             names = "--wait-for-epoch",
-                            defaultValue = "0",
                             paramLabel = "E",
                             description = "First waits until this epoch has started.")
-                    int expectedEpoch,
+                    @Nullable
+                    Integer awaitedEpoch,
             @Option(
                             names = "--timeout-seconds",
                             defaultValue = "120",
                             paramLabel = "S",
                             description = "The limit of that wait. Default: 120.")
                     int timeoutSeconds) {
+        int expectedEpoch = awaitedEpoch == null ? 0 : awaitedEpoch;
         UsageException.checkOptionRange("wait_for_epoch", expectedEpoch, 0, Integer.MAX_VALUE);
         Duration timeout = Duration.ofSeconds(
                 UsageException.checkOptionRange("timeout_seconds", timeoutSeconds, 1, Integer.MAX_VALUE));
@@ -180,7 +181,8 @@ public final class ReconfigureCommand {
             EpochProofFile.checkReplaceable(epochsFile);
         }
         useClient(configOption, (client, _) -> {
-            ClusterView view = expectedEpoch > 0 ? client.waitForEpoch(expectedEpoch, timeout) : client.queryCluster();
+            ClusterView view =
+                    awaitedEpoch != null ? client.waitForEpoch(expectedEpoch, timeout) : client.queryCluster();
             printLine(StatusLine.create(view));
             if (view.getEpoch().getNumber() < expectedEpoch) {
                 throw new CommandException(

@@ -18,3 +18,6 @@
 
 **Test.** `ObjectFailureTest.backfillWaitsWhileFilesCannotLeave` failed without the fix, with all 51 files on the volume. `repairsALocalFileWhileFilesCannotLeave` guards the exception.
 In the rerun of the independent test, the archive never failed, and the least free space was 45 MiB.
+
+**Second find.** A further independent test showed that an empty data directory bypassed the pause, with 90 of 90 files waiting: it requests the same heights, and its blocks reach the archive. The pause now covers its requests too,
+so it is not refilled during a backlog either. `backfillOfAnEmptyDataDirectoryWaitsWhileFilesCannotLeave` failed without that, with 45 files. Files count as a backlog only once retention has passed them, so the data directory's excess of up to four segments comes on top. In the rerun, 56 of 90 files waited, and 34 at a validator with an intact data directory.

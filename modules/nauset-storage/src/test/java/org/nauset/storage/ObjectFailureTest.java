@@ -250,6 +250,33 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         fixture.assertStored(1, 505);
     }
 
+    /** The data directory requests the history too, and its blocks reach the archive. The history has 101 files. */
+    @ParameterizedTest
+    @CsvSource({"16384, true", "16384, false", "67108864, true", "67108864, false"})
+    void backfillOfAnEmptyDataDirectoryWaitsWhileFilesCannotLeave(long segmentBytes, boolean isNewestFirst)
+            throws IOException {
+        objectStore.refusedSuffix = ".zst";
+        replaceDataDisk(initializeObjects(1).withSegmentBytes(segmentBytes), 1000);
+        fixture.runRounds(1001, 1005);
+
+        for (int stepCount = 0; stepCount < 1100; stepCount++) {
+            LongRanges logHeights = getGaps().logHeights();
+            long height = !getGaps().archiveHeights().isEmpty()
+                    ? getGaps().archiveHeights().getFirst()
+                    : isNewestFirst ? logHeights.getLast() : logHeights.getFirst();
+            if (height != LongRanges.NONE) {
+                fixture.getStore().storeBackfilledBlock(fixture.ledger.getBlock(height));
+            }
+            fixture.advanceTime(100);
+        }
+        assertThat(archiveDisk.listNames(".blocks").size()).isLessThan(40);
+
+        objectStore.refusedSuffix = null;
+        fixture.advanceTime(PROBE_MILLIS);
+        supplyArchiveRequests();
+        fixture.assertStored(1, 1005);
+    }
+
     @Test
     void repairsALocalFileWhileFilesCannotLeave() throws IOException {
         objectStore.refusedSuffix = ".zst";

@@ -122,11 +122,15 @@ public final class Archive {
         Mount current = mount;
         return current == null || loop.findProblem() != null
                 ? LongRanges.EMPTY
-                : current.filler()
-                        .selectRequests(
-                                hasBacklog
-                                        ? missingHeights.intersect(findLocalFileHeights(current.files()))
-                                        : missingHeights);
+                : current.filler().selectRequests(missingHeights.subtract(getPausedHeights()));
+    }
+
+    /** The heights that no directory may request from peers now, because they would add files to a backlog. */
+    LongRanges getPausedHeights() {
+        Mount current = mount;
+        return current != null && hasBacklog
+                ? requiredHeights.subtract(findLocalFileHeights(current.files()))
+                : LongRanges.EMPTY;
     }
 
     void offerFetchedBlock(BlockContent block) {

@@ -201,7 +201,8 @@ public final class History {
                 archive == null || archiveGaps.isEmpty() ? LongRanges.EMPTY : archive.selectRequests(archiveGaps),
                 dataGaps.isEmpty() || !hasSpaceForBackfill() || loop.findProblem() != null
                         ? LongRanges.EMPTY
-                        : filler.selectRequests(dataGaps));
+                        : filler.selectRequests(
+                                archive == null ? dataGaps : dataGaps.subtract(archive.getPausedHeights())));
     }
 
     public void storeFetchedBlock(BlockContent block) {

@@ -9,6 +9,6 @@
 
 The first version of this fix asked whether the earlier unit was marked as certified, which a snapshot does not do. On hosts, a validator that had installed one then demanded staging without any liar.
 
-**Left.** A chain that waits for another liar's unconfirmed unit can still gather for 16 heights, up to the pacer's rate. Its relays then cause the demand (by reading).
+A proper chain that cannot be linked yet needed [a further rule](skipped-units-stopped-ordering.md).
 
 **Tests.** `StagingDemandTest.payloadThatItsCreatorsNewestUnitDoesNotLinkCausesADemand` and `validatorThatInstallsASnapshotCausesNoDemand`. The test's own script then had a p99 of 245 ms.

@@ -89,6 +89,7 @@ public final class ConfirmedParents implements ParentPolicy {
     private final Deque<UnstagedUnit> pacedUnits = new ArrayDeque<>();
     private final StagingMode mode;
     private final AbandonedUnits abandonedUnits;
+    private final SkippedUnits skippedUnits;
     private final StagedPayloads payloads;
     private final StagingLimits limits;
     private final LinkableUnits linkableUnits;
@@ -117,6 +118,7 @@ public final class ConfirmedParents implements ParentPolicy {
         unstagedPacer = PayloadPacer.createForUnstagedUnits(context, registry);
         mode = new StagingMode(context, graph);
         abandonedUnits = new AbandonedUnits(context.getValidatorCount(), graph, history);
+        skippedUnits = new SkippedUnits(context.getValidatorCount(), graph, history);
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
@@ -159,6 +161,9 @@ public final class ConfirmedParents implements ParentPolicy {
         if (abandonedUnits.recordUnit(unit, limits.isSmall(cost)) && !callbacks.isFaulty(creator)) {
             mode.recordAbandonedUnit(creator);
         }
+        if (creator == context.getOwnIndex()) {
+            skippedUnits.recordOwnUnit(unit, mode::recordSkippedUnits);
+        }
         if (limits.isSmall(cost) || unit.isCertified()) {
             linkableUnits.addUnit(state);
             callbacks.handleReleasedUnit(unit, false);
@@ -182,6 +187,9 @@ public final class ConfirmedParents implements ParentPolicy {
         }
         if (state.isDeferred) {
             windows.chargeUnit(state, computeWeight(cost), limits.computeFraction(cost));
+            if (!mode.isEnforced(unit.getReference()) && !callbacks.isFaulty(creator)) {
+                skippedUnits.recordUnstagedUnit(unit.getReference(), limits.computeFraction(cost));
+            }
             paceIfUnenforced(vote);
         }
         if (vote.getCreator() == context.getOwnIndex()

@@ -140,6 +140,12 @@ public final class StagingMode {
         recordSuspect(creator);
     }
 
+    /** The own units have not linked a full unit's worth of the payloads of creator. */
+    public void recordSkippedUnits(int creator) {
+        demandStaging("a validator's units gather here without being linked");
+        recordSuspect(creator);
+    }
+
     /** A unit of creator was part of that excess, so it gets no grace round. */
     public void recordSuspect(int creator) {
         excessRounds[creator] = getReachedRound();

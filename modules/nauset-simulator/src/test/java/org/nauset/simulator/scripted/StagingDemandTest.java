@@ -199,6 +199,20 @@ class StagingDemandTest {
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
     }
 
+    /** Validator 0 neither links nor relays the units of a creator that the others report. */
+    @Test
+    void payloadsThatGatherUnlinkedAtOneValidatorCauseADemand() {
+        startCluster(script -> script.maxUnitBytes = 128 << 10);
+        cluster.runByteLoad(500, 100, HONEST_INDEXES);
+        cluster.dropDeliveries(delivery -> delivery.sender() == 6 && delivery.recipient() > 0);
+        cluster.runByteLoad(3000, 100, HONEST_INDEXES);
+        assertThat(demandingIndexes).isEmpty();
+
+        cluster.runByteLoad(500, 4000, List.of(6));
+
+        assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
+    }
+
     @Test
     void shortDemandOfALiarDoesNotResetTheEscalation() {
         startCluster(script -> script.byzantineIndexes = List.of(6));

@@ -57,14 +57,15 @@ A model that wrote none of these checks reviewed those that [the review of versi
 a `gc_depth` of 16 or more now skip staging from the start. On hosts, seeds alone then caught `link-unconfirmed-units` in four ranges and `no-sender-window` in one. Two and five other ranges ended at their time limit, after 11 to 136 seeds. Both keep their scripted tests.
 
 **Planted bugs.** Three are new: `reject-read-key`, `accept-unread-key` and `read-ordinal-in-unchecked-session`. `no-key-directory-retry` is caught by seed 29. `obsolete-next-session` violates `no_forgery` with seed 162; by reading,
-its earlier `agreement` is the same forgery, which validators judged differently.
+its earlier `agreement` is the same forgery, which validators judged differently. At `73162cca`, hosts caught 44 of all 47 within their time limit. A later build caught the other three: `erase-shares-at-ready` with seed 353,
+`ready-while-unconfirmed` with seed 327, and `stop-units-at-boundary` with its test.
 
 **Seed 9099** was [a bug of the product](bugs/expired-units-left-the-window.md).
 
 **Two of 30,000 seeds failed at `73162cca`, and the checker was changed.** In 53001903 (`confirmed_parents`) and 53006387 (`bounded_log`), honest validators had just restarted. They had forgotten the demand, began a new one three rounds
 ahead, and meanwhile linked a liar's units through the pacer. A validator that had not restarted then got those units from them, or saw them ordered. The checker assumed that an honest validator confirms whatever it links, but it
 sends that vote only when asked. An honest link now counts as a confirmation. The first validator that links a unit after its grace rounds is still checked, and both planted bugs are still caught. Keeping the demand across a restart was not
-built: the gap is a few paced rounds, and liars cannot cause it.
+built: the gap is a few paced rounds, and liars cannot cause it. This change of the checker has had no review by another model.
 
 ## Checks that earlier releases weakened
 
@@ -82,11 +83,11 @@ built: the gap is a few paced rounds, and liars cannot cause it.
 | Tests that passed by their seed | `ModelSeedsTest` adds seeds 2 to 7. Slow hosts pass all. The cold start misses 3 s with seeds 2 to 4 (3,250, 3,010 and 3,010 ms), which is an expected failure |
 | The HTTP gateway's figures over 60 s | **Not measured;** that needs an idle machine |
 | `PrunedReceiptsTest` on PostgreSQL | **Restored.** The class takes 193 s on three cores, half of it new |
-| The upgrade from 0.1.0 with failures and reconfigurations | The default again, but **CI runs `--short`**, because the whole form takes about 10 minutes in place of 3 |
+| The upgrade from 0.1.0 with failures and reconfigurations | The default again, and it passed once. But **CI runs `--short`**, because the whole form takes about 10 minutes in place of 3 |
 
 ## Tests that the later fixes changed
 
-The review covers every removed or changed line of tests, checks and planted bugs from `a133785f` to `61ee66c7`. None was found weaker.
+The review covers every removed or changed line of tests, checks and planted bugs from `a133785f` to `f7a01427`. None was found weaker.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -95,4 +96,6 @@ The review covers every removed or changed line of tests, checks and planted bug
 | `Pkcs11HsmTest.listsTheWrappingKeysOfOneScope` | Deleted with the listing | `ValidatorSecretsTest` still requires that another scope's key survives |
 | `ObjectFailureTest.transfersContinueDuringASlowListing` | Ends at height 409 in place of 405 | As strict. The test was new, and an unfinished file counts as lag |
 | `RequestBodyTest` | Advances the clock by an hour before it expects 429 | Stricter |
+| `GatewayHistoryTest.signsNothingBeforeItClosesAtAPrunedOrdinal` | `PRUNED` takes 0.5 s, as at real validators | Stricter |
+| `OverloadMonitorTest` | The pause's setup moved, and a longer case is an expected failure | The earlier assertion is unchanged |
 | Ten marks of expected failures | Removed | Limits and workloads are unchanged |

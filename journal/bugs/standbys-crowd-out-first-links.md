@@ -7,7 +7,7 @@ and no link. The median validator used 30% of its credit window and streamed to 
 
 **Cause.** Standbys waited for only 6 s after an outage, and not at all once an envelope was late or lacked credit, which holds for nearly every gateway then. The handshakes that had lost the race for a gateway's first link stayed in their queues.
 
-**Fix.** For 25 s after an outage, a gateway that is not busy opens no standby. One with under 20 instructions, per second or waiting, also closes its other handshakes once a link serves it, except that to its home. A timeout without
+**Attempt, which was undone** (`73162cca`). For 25 s after an outage, a gateway that is not busy opens no standby. One with under 20 instructions, per second or waiting, also closes its other handshakes once a link serves it, except that to its home. A timeout without
 receipts, or a claim of overload, ends that. The outage itself no longer counts towards the wait before such claims are believed.
 
 In the gateway model, with a queue that drops closed handshakes and half of the usual handshake rates, as the p99 in seconds of the worst 10 s from the quorum, for two seeds:
@@ -35,11 +35,9 @@ On 64 hosts, one run each, with the same compiler options, but with other change
 | Before | 14.7 | 429 | Median 870 | 1,393 | 17 |
 | After | 16.3 | 7,049 | Median 303 | 859 | 15 |
 
-**So it saves handshakes, but shows no gain in the worst window.** Runs before it had 429 to 218,480 refusals, with three sets of compiler options. A power loss had 21.0 s and 142,933 refusals, against 23.3 s and 237,587 with other options.
+**So it saves handshakes, but shows no gain in the worst window.** Since it also has a cost, it was undone. Runs before it had 429 to 218,480 refusals, with three sets of compiler options. A power loss had 21.0 s and 142,933 refusals, against 23.3 s and 237,587 with other options.
 Gateways still waited 10 s for a first handshake. A saturated event loop gives new handshakes only a quarter of their wait (`FairExecutor`), which is the next thing to try.
 
 **Cost.** A failover in those 25 s needs a handshake. Beside liars that stay up during the outage, the backlog of a power loss took 0.04 to 0.6 s longer.
 
 **Left.** The hosts lack CPU time for about 25 s, of which the compilers take 1.15 cores, so a start still misses the promise. Liars that stay up during an outage, and claim an overload, make gateways refuse a quarter of its backlog in the model, before and after this change.
-
-**Test.** `WarmUpLinksTest`.

@@ -35,9 +35,6 @@ final class ClusterTiming {
     /** For this long after a disruption, a backlog is expected. */
     private static final long RECOVERY_MILLIS = 6000;
 
-    /** Validators that have started together lack CPU time for this long, while they compile their code. */
-    private static final long WARM_UP_MILLIS = 25_000;
-
     /** The time constant of the moving averages. */
     private static final double SMOOTHING_MILLIS = 1000;
 
@@ -185,10 +182,6 @@ final class ClusterTiming {
 
     boolean isAfterOutage(long nowMillis) {
         return outageEndMillis != DISTANT_PAST && nowMillis - outageEndMillis < RECOVERY_MILLIS;
-    }
-
-    boolean isWarmingUp(long nowMillis) {
-        return nowMillis - outageEndMillis < WARM_UP_MILLIS;
     }
 
     boolean isRecovering(long nowMillis) {

@@ -30,8 +30,6 @@ final class LinkPool {
     private static final int BASE_LINK_COUNT = 7;
     /** A gateway keeps one more link for each multiple of this rate, and counts as busy from the first. */
     private static final int INSTRUCTIONS_PER_SECOND_PER_LINK = 100;
-    /** Below this rate or backlog, one link serves a gateway during the validators' warm-up. */
-    private static final int WARM_UP_INSTRUCTIONS_PER_SECOND = 20;
     /** The mean interval between changes of the pool: 50 handshakes per second and validator from 9,000 gateways. */
     private static final long MAINTENANCE_INTERVAL_MILLIS = 3000;
 
@@ -80,6 +78,8 @@ final class LinkPool {
         NONE,
         /** Validators are working off a backlog, so standbys can wait. */
         DEFERRED,
+        /** Validators have just started, and other gateways need their first link. */
+        POSTPONED,
 
         /** Every window is full. */
         CAPACITY,
@@ -124,11 +124,6 @@ final class LinkPool {
     private boolean hasHadInclusion;
     /** Whether the last link became ready too quickly for validators that are cold or saturated. */
     private boolean wasHandshakeFast;
-
-    /** See {@link #setWarmUp}. */
-    private boolean isWarmingUp;
-
-    private boolean hasServingLink;
 
     private int measurementIndex;
     private long nextConnectMillis = ClusterTiming.DISTANT_PAST;
@@ -325,17 +320,6 @@ final class LinkPool {
     }
 
     /**
-     * Validators that have just started need their CPU time for each gateway's first link. So a gateway that is not busy then opens no standby,
-     * and a slow one no second link while it is served.
-     *
-     * @param isServed false after a timeout without any receipt, or while a link claims an overload
-     */
-    void setWarmUp(boolean areValidatorsWarmingUp, boolean isServed) {
-        isWarmingUp = areValidatorsWarmingUp;
-        hasServingLink = isWarmingUp && isServed && findNearest(LinkPool::isUsable) != null;
-    }
-
-    /**
      * Returns when to call it again.
      *
      * @param openUnitCount how many units the open envelopes would fill
@@ -352,20 +336,16 @@ final class LinkPool {
                                 Math.max(1, 4 * openEnvelopeCount / PARALLEL_HANDSHAKE_ENVELOPE_COUNT),
                                 RoundingMode.FLOOR)
                         / 2;
-        boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
         long targetCount = Math.min(
                 validatorOrder.length,
-                (hasServingLink && instructionsPerSecond < WARM_UP_INSTRUCTIONS_PER_SECOND
-                                ? 1
-                                : getWarmLinkCount() + Math.min(BASE_LINK_COUNT, Math.max(0, preferred.size() - 1)))
+                getWarmLinkCount()
+                        + Math.min(BASE_LINK_COUNT, Math.max(0, preferred.size() - 1))
                         + Math.max(openUnitCount, instructionsPerSecond / INSTRUCTIONS_PER_SECOND_PER_LINK));
+        boolean isBusy = instructionsPerSecond >= INSTRUCTIONS_PER_SECOND_PER_LINK;
 
         if (demand == Demand.NONE && replacementCount > 0) {
             replacementCount = 0;
             nextReplacementMillis = Math.min(nextReplacementMillis, nowMillis + MIN_REPLACEMENT_MILLIS);
-        }
-        if (hasServingLink) {
-            closeSurplusHandshakes(targetCount, nowMillis);
         }
         if (nowMillis >= nextHomeMillis) {
             openLink(homeIndex, nowMillis);
@@ -377,7 +357,7 @@ final class LinkPool {
         long intervalMillis = isBusy ? BUSY_MAINTENANCE_INTERVAL_MILLIS : MAINTENANCE_INTERVAL_MILLIS;
         if (nowMillis >= nextMaintenanceMillis || nextMaintenanceMillis - nowMillis > 2 * intervalMillis) {
             nextMaintenanceMillis = nowMillis + drawInterval(intervalMillis);
-            boolean canWait = isWarmingUp
+            boolean canWait = demand == Demand.POSTPONED
                     || (demand == Demand.DEFERRED && links.size() >= MAX_REFUSING_COUNT)
                     || computeHandshakeAllowance(nowMillis) <= 0;
             if (expiredHandshakeCount == 0 ? isBusy || !canWait : !canWait && nowMillis >= nextConnectMillis) {
@@ -398,16 +378,6 @@ final class LinkPool {
 
     void closeLinks(long nowMillis) {
         List.copyOf(links).forEach(link -> closeLink(link, nowMillis));
-    }
-
-    /** A validator drops a closed connection from its queue of handshakes. The newest has cost it least. */
-    private void closeSurplusHandshakes(long targetCount, long nowMillis) {
-        links.stream()
-                .filter(link -> link.getState() == Link.State.CONNECTING && link.validatorIndex != homeIndex)
-                .sorted(Comparator.comparingLong(Link::getStateMillis).reversed())
-                .limit(Math.max(0, links.size() - targetCount))
-                .toList()
-                .forEach(link -> closeLink(link, nowMillis));
     }
 
     private void meetDemand(Demand demand, long targetCount, long nowMillis) {

@@ -261,9 +261,6 @@ public final class Router {
                 ? 0
                 : envelopes.getSizeBytes()
                         / directory.getCommittee().parameters().maxUnitBytes();
-        pool.setWarmUp(
-                timing.isWarmingUp(nowMillis),
-                silenceMillis < timing.getTimeoutMillis() && !requester.suspectsOverload(nowMillis));
         long dueMillis = pool.maintainLinks(
                 computeDemand(waitedMillis, silenceMillis),
                 // The backlog of an outage needs links before any of it is admitted.
@@ -474,8 +471,7 @@ public final class Router {
         RoutedEnvelope next = envelopes.peekQueued();
         long startMillis = Math.min(next == null ? Long.MAX_VALUE : next.addedMillis, waiting.getOldestMillis());
         long waitedMillis = needsLink() ? nowMillis - startMillis : -1;
-        // The first links after an outage may all be liars, so its duration does not count.
-        overload.reviewClaims(pool, Math.min(waitedMillis, nowMillis - timing.getOutageEndMillis()), nowMillis);
+        overload.reviewClaims(pool, waitedMillis, nowMillis);
         RoutedEnvelope oldest = envelopes.findOldest();
         overload.reviewBacklog(
                 envelopes.getInstructionCount() + waiting.getCount(),
@@ -577,7 +573,7 @@ public final class Router {
         if (!hasHadReadyLink || waitedMillis >= timeoutMillis || (historyCheck != null && historyCheck.needsLink())) {
             return LinkPool.Demand.FAILOVER;
         }
-        return LinkPool.Demand.NONE;
+        return timing.isAfterOutage(ports.getMillis()) ? LinkPool.Demand.POSTPONED : LinkPool.Demand.NONE;
     }
 
     /** A link has become ready, and the gateway has no other. */

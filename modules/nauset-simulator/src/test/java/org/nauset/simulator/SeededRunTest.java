@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -117,6 +118,19 @@ class SeededRunTest {
             })
     void seedThatStarvedAValidatorPasses(long seed) {
         assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
+    }
+
+    @Test
+    void readsTheBacklogOfStagedPayloadsFromAPeerThatEveryQuorumNeeds() {
+        assertThat(runSeeds(63_023_941, 63_023_941, WITH_FAULTS).getCount("entries"))
+                .isPositive();
+    }
+
+    @ExpectedToFail("a validator keeps 34 full payloads of one creator, and the calculated bound is 33")
+    @Test
+    void keepsTheStagedPayloadsOfOneCreatorWithinTheirBound() {
+        assertThat(runSeeds(63_024_926, 63_024_926, WITH_FAULTS).getCount("entries"))
+                .isPositive();
     }
 
     @Test

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
@@ -365,9 +366,21 @@ public final class StagedPayloads {
             droppedSizes[creator] += limits.computeFraction(cost);
             if (droppedSizes[creator] > MAX_DROPPED_SIZE) {
                 droppedSizes[creator] = 0;
-                context.ports().network().pauseReading(creator, READ_PAUSE_MILLIS);
+                if (hasQuorumWithout(creator)) {
+                    context.ports().network().pauseReading(creator, READ_PAUSE_MILLIS);
+                }
             }
         }
+    }
+
+    /** An honest peer's backlog after an outage overflows its window too. If every quorum needs that peer, a pause stops the ordering. */
+    private boolean hasQuorumWithout(int peer) {
+        return IntStream.range(0, context.getValidatorCount())
+                        .filter(index -> index != peer)
+                        .filter(index -> index == context.getOwnIndex()
+                                || context.ports().network().getSendCapacityBytes(index) > 0)
+                        .count()
+                >= context.cluster().getCommittee().getQuorumSize();
     }
 
     private void addOwnVote(PayloadSlot slot, Digest digestPrefix, int flag) {

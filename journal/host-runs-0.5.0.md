@@ -154,7 +154,7 @@ With 21 killed, the p99 is within twice its limit. Under active liars the bottle
 | Full units to 22, 10.0 s | Blocks wait for execution at the onset. By reading, they hold the liars' units of the rounds before staging is enforced, which nobody has attested, so every validator checks all of their signatures | The blocks decided 2 s after the onset took 2.3 to 2.8 s from decision to share at the median host, and receipts stopped for 2.6 s. Hosts used 3.76 cores, and checked 13,600 signatures a second |
 | 150 validators with 49 liars, 16.1 s | The hosts have no spare CPU time even before the fault, so the overload is longer | The median host used 3.57 cores before the fault, with 4,800 flushes a second, and the p99 was 1.1 to 1.5 s. Rounds fell to 1 to 3 a second for 12 s. Signature checks limited the credit of 58 to 93 of the 101 honest validators |
 | A validator that has lagged, 15.4 s | Receipts paused for 3.8 s when the quorum needed it, and it then carried too few rounds. The cluster's overload is refused too late to keep accepted instructions under 3 s | With 0.6 cores it was on 33% of the critical path, at 2 to 4 rounds a second. T18's own 1.5 cores did not make it lag, so that pass does not test the catch-up |
-| No fault, 886 ms | Unproven. Gateways that have left their member's validator seem not to return | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Fourteen of those 19 validators accepted about half of their member's load or less, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
+| No fault, 886 ms | Gateways that had left their member's validator [did not return](bugs/gateways-never-returned-after-a-shortage.md), which is fixed | 45 members had a p99 of 440 to 670 ms, and 19 had 740 to 1,000 ms. Fourteen of those 19 validators accepted about half of their member's load or less, and only three had shed gateways. From a unit to its checkpoint took 323 ms, as in release 0.4.0. Version 4 shows the same tail |
 
 **Wrong guess:** that the runs on `global` would fit after the others. Their hosts were started, and given back unused.
 
@@ -217,6 +217,46 @@ and count from the first quorum.
 | Default | 0.87 | 14,135 | 218,480 | 13 |
 | Traps, inline | 0.64 | 13,287 | 29,335 | 7 |
 | **Inline 2** | 0.45 | 13,279 | 429 | 6 |
-| Inline 2, with the gateways that postpone their standbys (`9b8d4a68`) | | 14,887 | 7,049 | 10 |
+| Inline 2, with the gateways that postpone their standbys (`73162cca`) | | 14,887 | 7,049 | 10 |
 
 In the third row two validators started 26 s late, and had not backfilled their history when the run ended; the history check reported that.
+
+Inline 2 is now the validators' default. The postponed standbys were [undone](bugs/standbys-crowd-out-first-links.md).
+
+| 400,000/s on links of 1 Gbit/s, which limit it; orders mostly unread | Final per second | p99 | Cores |
+|---|---|---|---|
+| Release 0.4.0 | 190,000 | 3,483 | 1.84 |
+| Default options | 201,000 | 3,683 | 1.86 |
+| Inline 2; one load host fell behind its schedule | 190,000 | 12,791 | |
+
+### Final runs
+
+Build `4a127bb0` with inline 2, 40 s of load and a drain of 30 s, in this order on the same hosts. No compared orders conflicted. The steal is the highest of any validator's host.
+
+| Scenario | Version | Window | Settled | Refused | Steal | Orders |
+|---|---|---|---|---|---|---|
+| Full units to 22. The gateways started late, and were not yet warm | 5 | 9,103 | 3,665 | 389 | 1.2 | 43 |
+| | 4 | **2,487** | 1,777 | 0 | 0.9 | 43 |
+| 60 KB to 11 | 4 | 7,967 | 7,223 | 0 | 0.8 | 43 |
+| | 5 | **2,937** | 2,355 | 0 | 1.1 | 43 |
+| Mixed lies | 5 | 7,799 | 1,600 | 7 | 0.8 | 42; one was not fetched |
+| | 4 | 4,081 | 1,367 | 0 | 0.5 | The same |
+| 60 KB to 3 | 5 | 3,449 | 1,886 | 0 | 1.2 | 43 |
+| T3, 21 killed | 5 | **1,358** | 967 | 0 | 0.6 | 43 |
+
+| Further run | Result |
+|---|---|
+| T9, one validator down for 10 minutes | It voted 9 to 10 s after its start, and had the whole history after 148 s. From the kill on, the worst window was 902 ms, and nothing was refused. The gateways started late, which gave 14.8 s and 110,486 refusals before the kill. The hosts were stopped before they had read the order, so **no order was compared** |
+| T17, sealed, with a key block for each payment | **Missed.** The load generators were up to 41 s behind their schedule, one shard's result is missing, and 46,177 payments had no outcome at the end. The median was 496 ms. The cause was not examined |
+| T15, one member at 40% on 300 Mbit/s, at `9c6f4abd` | **7,707 ms** and 4,170 refusals, in the first 13 s and for the members of one site; then 1,221 ms. Nobody demanded staging. The load hosts had that limit too, by mistake, which may be the cause |
+| T8, three times the capacity through `submit` | **24 s,** and 15 s for members within their share, of whose payments 1.9% were refused. The generators were saturated |
+| T11, a power loss | **21 s,** or 12.6 s from the quorum, and 142,933 refusals. With the earlier compiler options: 23.3 s, 14.4 s and 237,587 |
+
+`global` and 150 validators were not run.
+
+### Seeds
+
+| Build | Seeds | Failures | Planted bugs |
+|---|---|---|---|
+| `73162cca` | 30,000 | Two, from a [checker's premise](review-checkers-0.5.0.md) | 44 of 47 caught within the time limit |
+| `9c6f4abd` | 30,400 | 63023941 was [a stall](bugs/read-pause-stopped-a-bare-quorum.md). In 63024926 and 63029326 a validator kept 34 full payloads of one creator, against a bound of 33; that is open | 44 of 47 caught. `no-data-scrub` and `no-fence` reached the limit of 150 s, and `parse-with-genesis-limits` had not finished |

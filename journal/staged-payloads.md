@@ -74,6 +74,25 @@ On one idle machine without faults (M1), alternating with release 0.4.0, the p99
 - That the pool could follow the measured uplink. A light or stalled host measures a small part of its link, and with exactly a quorum it would throttle every busy creator. Not built.
 - That relaying as much as the cluster's load is a safe limit. Slow rounds raise the load per round, so on narrow links it was never reached.
 
+## The decision to ship
+
+The condition was that version 5 beats version 4 under attack, in alternating runs. **It does so in the worst case, but not attack by attack.** These are the worst windows in seconds of
+[the third series](host-runs-0.5.0.md#third-series-the-decision-on-staged-payloads), on the same hosts. *Reports* is what would ship instead: version 4's rules with the withholding reports.
+
+| Attack | Version 5 | Version 4 | Reports |
+|---|---|---|---|
+| 60 KB to 3 | **3.4, 3.6** | 26.6 in the second series; it lasts, and 30% are refused | 5.0 |
+| 60 KB to 11 | **2.9, 2.9** | 8.0, which lasts | 12.1, which lasts |
+| Mixed lies | 7.4, 7.8 | **4.1,** 8.7 | 6.5 |
+| Full units to 22 | 8.7, 9.1 | **2.5, 2.6** | |
+| Unattested flood | 4.2 | | **2.7** |
+
+Staging ships, because the liars choose the attack. Version 5's misses are onsets, after which the p99 falls below 5 s; the others' worst cases last for as long as the liars like.
+That criterion was chosen after the runs. An earlier one, that mixed lies must not be worse than in version 4, is not met. Against the reports, the margin rests on one run.
+
+Staging changes no unit or block, so a later release can drop it without touching stored data. Independent tests found several ways in which one liar could slow or stop it, or fill a log, and no safety bug.
+The last fixes have had no such test, and 2 of the last 30,400 seeds still fail a bound on its memory.
+
 ## Limits
 
 - **On links of 20 Mbit/s with the default unit limit, version 5 is slower than version 4 under a withheld flood,** which took 0.5 s there because those liars overflowed their windows and were never linked. One confirmed payload of 700 KB

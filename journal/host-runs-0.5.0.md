@@ -259,4 +259,5 @@ Build `4a127bb0` with inline 2, 40 s of load and a drain of 30 s, in this order 
 | Build | Seeds | Failures | Planted bugs |
 |---|---|---|---|
 | `73162cca` | 30,000 | Two, from a [checker's premise](review-checkers-0.5.0.md) | 44 of 47 caught within the time limit |
-| `9c6f4abd` | 30,400 | 63023941 was [a stall](bugs/read-pause-stopped-a-bare-quorum.md). In 63024926 and 63029326 a validator kept 34 full payloads of one creator, against a bound of 33; that is open | 44 of 47 caught. `no-data-scrub` and `no-fence` reached the limit of 150 s, and `parse-with-genesis-limits` had not finished |
+| `9c6f4abd` | 30,400 | 63023941 was [a stall](bugs/read-pause-stopped-a-bare-quorum.md). In 63024926 and 63029326 a validator kept 34 full payloads of one creator, against a bound of 33; that is open | 44 of 47 caught within the time limit |
+| `e6cd33e1`, with that stall's fix | 1,200 | None | The other three were caught, at `9c6f4abd` |

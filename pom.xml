@@ -5,7 +5,7 @@
 
   <groupId>org.nauset</groupId>
   <artifactId>nauset-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Nauset</name>
   <description>A leaderless Byzantine fault-tolerant ordering cluster.</description>

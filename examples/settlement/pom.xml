@@ -25,7 +25,7 @@
     <dependency>
       <groupId>org.nauset</groupId>
       <artifactId>nauset-gateway</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <!-- Any SLF4J provider will do. -->
     <dependency>

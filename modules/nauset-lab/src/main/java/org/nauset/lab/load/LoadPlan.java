@@ -1,5 +1,6 @@
 package org.nauset.lab.load;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class LoadPlan {
     private final List<Integer> gatewayIndexes;
     private final List<Integer> readerIndexes;
     private final List<Integer> inboxMembers;
+    private final boolean sealsInstructions;
 
     /** @param site null for all sites */
     LoadPlan(Scenario scenario, @Nullable Integer site, int partIndex, int partCount) {
@@ -32,8 +34,8 @@ final class LoadPlan {
         List<Integer> siteReaders =
                 selectIndexes(scenario.listReaders().stream().map(Reader::site).toList(), site);
         readerIndexes = selectPart(siteReaders, partIndex, partCount);
-        List<Integer> inboxSites = IntStream.range(
-                        0, scenario.load().sealsInstructions() ? scenario.validatorCount() : 0)
+        sealsInstructions = scenario.load().sealsInstructions();
+        List<Integer> inboxSites = IntStream.range(0, sealsInstructions ? scenario.validatorCount() : 0)
                 .mapToObj(scenario::getValidatorSite)
                 .toList();
         inboxMembers = selectPart(selectIndexes(inboxSites, site), partIndex, partCount);
@@ -76,12 +78,21 @@ final class LoadPlan {
         return gatewayIndexes.stream().mapToDouble(index -> gatewayRates[index]).sum();
     }
 
-    /** Divides the shard's gateways into sources with about equal rates. */
+    /**
+     * Divides the shard's gateways into sources with about equal rates. The sources of a sealed load share all arrivals instead,
+     * because one thread cannot seal for a busy gateway.
+     */
     List<ArrivalSource> openArrivals(int sourceCount) {
-        return GatewayPartitions.partitionGateways(gatewayIndexes, gatewayRates, sourceCount).stream()
-                .<ArrivalSource>map(part -> new MergedArrivals(part.stream()
-                        .flatMap(index -> traffic.openSources(index).stream())
-                        .toList()))
-                .toList();
+        return sealsInstructions
+                ? Collections.nCopies(sourceCount, mergeArrivals(gatewayIndexes))
+                : GatewayPartitions.partitionGateways(gatewayIndexes, gatewayRates, sourceCount).stream()
+                        .map(this::mergeArrivals)
+                        .toList();
+    }
+
+    private ArrivalSource mergeArrivals(List<Integer> indexes) {
+        return new MergedArrivals(indexes.stream()
+                .flatMap(index -> traffic.openSources(index).stream())
+                .toList());
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** The arrivals of several sources. */
+/** The arrivals of several sources. Thread-safe. */
 final class MergedArrivals implements ArrivalSource {
     private record Head(Arrival arrival, ArrivalSource source) {}
 
@@ -18,7 +18,7 @@ final class MergedArrivals implements ArrivalSource {
     }
 
     @Override
-    public @Nullable Arrival readArrival() {
+    public synchronized @Nullable Arrival readArrival() {
         Head head = heads.poll();
         if (head == null) {
             return null;

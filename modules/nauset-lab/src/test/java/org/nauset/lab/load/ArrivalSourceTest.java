@@ -143,6 +143,21 @@ class ArrivalSourceTest {
         assertThat(files.keySet()).allMatch(arrival -> arrival.gatewayIndex() % 4 == 3);
     }
 
+    @Test
+    void dividesTheSealedArrivalsOfOneGatewayAmongAllSenders() {
+        Scenario scenario = ScenarioFile.parse("""
+                {"validator_count": 4, "gateway_count": 1,
+                 "load": {"rate": 4000, "duration_seconds": 1, "seals_instructions": true}}
+                """, directory);
+        LoadPlan plan = new LoadPlan(scenario, null, 0, 1);
+        List<Arrival> expectedArrivals = Stream.generate(plan.openArrivals(1).getFirst()::readArrival)
+                .limit(3)
+                .toList();
+
+        assertThat(plan.openArrivals(3).stream().map(ArrivalSource::readArrival))
+                .containsExactlyElementsOf(expectedArrivals);
+    }
+
     /** Deletes the file, because no sender may read it. */
     private Traffic readTrace(Path file) throws IOException {
         Traffic traffic = new TraceTraffic(ScenarioFile.parse("""

@@ -9,4 +9,7 @@ Exempting old payloads was rejected: a flood's backlog after one pause is old to
 
 **Left** (by reading). Connected validators that are silent count towards that quorum, and the windows of unstaged units pause a peer in the same way.
 
+**Second fix,** for what was left. `ReadPauses` serves both kinds of window, and counts only a validator with a unit in the last eight rounds. A backlog that overflows a window spans at least twelve.
+`StagedPayloadsTest.creatorThatEveryQuorumNeedsIsReadDespiteItsOverflow` fails without that condition. Liars that take part in the rounds until a pause begins can still cause that one pause of 2 s.
+
 **Test.** `SeededRunTest.readsTheBacklogOfStagedPayloadsFromAPeerThatEveryQuorumNeeds`.

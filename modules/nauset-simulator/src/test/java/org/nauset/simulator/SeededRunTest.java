@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.simulator.engine.Coverage;
 import org.slf4j.LoggerFactory;
 
@@ -126,11 +125,10 @@ class SeededRunTest {
                 .isPositive();
     }
 
-    @ExpectedToFail("a validator keeps 34 full payloads of one creator, and the calculated bound is 33")
-    @Test
-    void keepsTheStagedPayloadsOfOneCreatorWithinTheirBound() {
-        assertThat(runSeeds(63_024_926, 63_024_926, WITH_FAULTS).getCount("entries"))
-                .isPositive();
+    @ParameterizedTest
+    @ValueSource(longs = {63_024_926, 63_029_326})
+    void keepsTheStagedPayloadsOfOneCreatorWithinTheirBound(long seed) {
+        assertThat(runSeeds(seed, seed, WITH_FAULTS).getCount("entries")).isPositive();
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class ConfirmedParents implements ParentPolicy {
         payloads = new StagedPayloads(context, graph, history, pacer, sender, new PayloadCallbacks());
         limits = payloads.getLimits();
         linkableUnits = new LinkableUnits(context, graph, history, callbacks::handleLinkableUnit);
-        windows = new SenderWindows(context, history);
+        windows = new SenderWindows(context, graph, history);
         stalls = new StallTimer(context, graph, linkableUnits, new StallListener());
         votes = new SlotTable<>(context.getValidatorCount());
     }

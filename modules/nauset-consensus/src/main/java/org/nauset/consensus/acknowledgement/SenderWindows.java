@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nauset.consensus.context.CoreContext;
+import org.nauset.consensus.dag.UnitGraph;
 import org.nauset.consensus.ordering.OrderingHistory;
+import org.nauset.consensus.staging.ReadPauses;
 
 /**
  * Bounds the payloads that a peer can put in this validator's log and memory without getting them ordered. Each peer has one
@@ -33,11 +35,13 @@ public final class SenderWindows {
 
     private final CoreContext context;
     private final OrderingHistory history;
+    private final ReadPauses readPauses;
     private final List<Window> windows;
 
-    SenderWindows(CoreContext context, OrderingHistory history) {
+    SenderWindows(CoreContext context, UnitGraph graph, OrderingHistory history) {
         this.context = context;
         this.history = history;
+        readPauses = new ReadPauses(context, graph);
         windows = Stream.generate(Window::new)
                 .limit(2L * context.getValidatorCount())
                 .toList();
@@ -62,8 +66,8 @@ public final class SenderWindows {
         // An honest creator stops at its own window. One that sends a second window would fill the downlink.
         long nowMillis = context.getNowMillis();
         if (sender == creator && window.droppedSize > WINDOW_SIZE && nowMillis >= window.pauseEndMillis) {
-            window.pauseEndMillis = nowMillis + FULL_WINDOW_INTERVAL_MILLIS;
-            context.ports().network().pauseReading(sender, FULL_WINDOW_INTERVAL_MILLIS);
+            window.pauseEndMillis = nowMillis + ReadPauses.PAUSE_MILLIS;
+            readPauses.pauseUnlessNeeded(sender);
         }
         return false;
     }

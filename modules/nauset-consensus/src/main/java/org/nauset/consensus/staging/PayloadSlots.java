@@ -90,6 +90,10 @@ final class PayloadSlots {
         return windowSizes[creator] >= StagingLimits.PEER_WINDOW_SIZE;
     }
 
+    boolean hasStorageCapacity(int creator) {
+        return windowSizes[creator] < StagingLimits.MAX_STORED_SIZE;
+    }
+
     void storePayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
         slot.payload = payload;
         resizeCharge(slot, (slot.unit == null ? 1 : USED_WEIGHT) * limits.computeFraction(cost));

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.dag.AdmittedUnit;
@@ -46,8 +45,6 @@ public final class StagedPayloads {
 
     /** A creator that sends so many full payloads beyond its window would fill the downlink, and is not read for a while. */
     private static final int MAX_DROPPED_SIZE = 2;
-
-    private static final long READ_PAUSE_MILLIS = 2000;
 
     /** A creator whose payload was in two units, or had an invalid signature, gets no vote for so many rounds. */
     private static final int PENALTY_ROUNDS = 4096;
@@ -92,6 +89,7 @@ public final class StagedPayloads {
     private final PayloadFetcher fetcher;
     private final PayloadServer server;
     private final StagedUnitDecoder decoder;
+    private final ReadPauses readPauses;
 
     // These are by creator.
     private final long[] deliveredRounds;
@@ -125,6 +123,7 @@ public final class StagedPayloads {
         fetcher = new PayloadFetcher(context);
         server = new PayloadServer(context, graph, slots);
         decoder = new StagedUnitDecoder(committee, server);
+        readPauses = new ReadPauses(context, graph);
         deliveredRounds = new long[context.getValidatorCount()];
         missingRounds = new long[context.getValidatorCount()];
         penaltyEndRounds = new long[context.getValidatorCount()];
@@ -342,9 +341,9 @@ public final class StagedPayloads {
         return round >= slots.getLowestRound() && round <= reachedRound + maxRoundsAhead;
     }
 
-    /** The windows of the f + 1 honest holders have bounded it. */
+    /** The holders' windows do not bound this for a validator that has missed units. If the payload is not stored, its unit fetches it again. */
     private void storeSelectedPayload(PayloadSlot slot, VerifiedPayload payload, PayloadCost cost) {
-        if (!slot.isClosed && !slot.hasPayload(payload.digest())) {
+        if (!slot.isClosed && !slot.hasPayload(payload.digest()) && slots.hasStorageCapacity(slot.creator)) {
             slots.storePayload(slot, payload, cost);
         }
     }
@@ -366,21 +365,9 @@ public final class StagedPayloads {
             droppedSizes[creator] += limits.computeFraction(cost);
             if (droppedSizes[creator] > MAX_DROPPED_SIZE) {
                 droppedSizes[creator] = 0;
-                if (hasQuorumWithout(creator)) {
-                    context.ports().network().pauseReading(creator, READ_PAUSE_MILLIS);
-                }
+                readPauses.pauseUnlessNeeded(creator);
             }
         }
-    }
-
-    /** An honest peer's backlog after an outage overflows its window too. If every quorum needs that peer, a pause stops the ordering. */
-    private boolean hasQuorumWithout(int peer) {
-        return IntStream.range(0, context.getValidatorCount())
-                        .filter(index -> index != peer)
-                        .filter(index -> index == context.getOwnIndex()
-                                || context.ports().network().getSendCapacityBytes(index) > 0)
-                        .count()
-                >= context.cluster().getCommittee().getQuorumSize();
     }
 
     private void addOwnVote(PayloadSlot slot, Digest digestPrefix, int flag) {

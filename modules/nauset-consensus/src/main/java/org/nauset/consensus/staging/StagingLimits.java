@@ -14,6 +14,9 @@ public final class StagingLimits {
     /** A peer keeps that window, and the one that the creator has abandoned in a restart. */
     static final int PEER_WINDOW_SIZE = 2 * OWN_WINDOW_SIZE;
 
+    /** Beside its own window, a peer has space for the selected payloads that the windows of the other honest validators can hold. */
+    static final int MAX_STORED_SIZE = 3 * PEER_WINDOW_SIZE;
+
     /** What f liars can make one honest validator relay in a round, by sending small units only to it. */
     private static final int MAX_RELAYED_BYTES = 1 << 20;
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -309,18 +310,30 @@ class StagedPayloadsTest {
     void creatorThatOverflowsItsWindowIsNotReadForAWhile() {
         startWithLiar();
         cluster.runFor(1000);
-        int[] deliveredCount = {0};
-        cluster.observeDeliveries(delivery -> deliveredCount[0] += delivery.message() instanceof StagedPayload ? 1 : 0);
 
-        for (int offset = 0; offset < 16; offset++) {
-            liar.network.send(
-                    0, new StagedPayload(3, cluster.getStatus(0).quorumRound() - offset, createFullPayload()));
-            cluster.runFor(0);
-        }
+        IntSupplier deliveredCount = sendSixteenPayloads();
+
+        assertThat(deliveredCount.getAsInt()).isEqualTo(15);
+        cluster.waitUntil("the end of the pause", () -> deliveredCount.getAsInt() == 16);
+    }
+
+    /** Validator 3 stands for an honest one with a backlog. Validator 2 is connected, but creates no units. */
+    @Test
+    void creatorThatEveryQuorumNeedsIsReadDespiteItsOverflow() {
+        startWithLiar();
         cluster.runFor(1000);
+        long firstRound = cluster.pauseRounds() + 1;
+        cluster.resumeRounds();
+        cluster.limitRounds(2, firstRound - 1);
+        for (long round = firstRound; round < firstRound + 12; round++) {
+            UnitMessage unit = liar.signUnit(round, UnitPayload.encode(List.of()));
+            liar.recordUnit(unit);
+            liar.network.broadcast(unit);
+            cluster.runFor(300);
+        }
+        assertThat(cluster.getStatus(0).quorumRound()).isEqualTo(firstRound + 11);
 
-        assertThat(deliveredCount[0]).isEqualTo(15);
-        cluster.waitUntil("the end of the pause", () -> deliveredCount[0] == 16);
+        assertThat(sendSixteenPayloads().getAsInt()).isEqualTo(16);
     }
 
     /** Three units fill the window, which then admits one in 2 s. The 30 heights take less than that. */
@@ -569,6 +582,19 @@ class StagedPayloadsTest {
                 votes.stream().filter(vote -> !vote.hasFlag(PayloadVotes.UNIT)).forEach(observer);
             }
         });
+    }
+
+    /** Sends them to validator 0, and waits for 1 s. Returns the number that has been delivered. */
+    private IntSupplier sendSixteenPayloads() {
+        int[] deliveredCount = {0};
+        cluster.observeDeliveries(delivery -> deliveredCount[0] += delivery.message() instanceof StagedPayload ? 1 : 0);
+        for (int offset = 0; offset < 16; offset++) {
+            liar.network.send(
+                    0, new StagedPayload(3, cluster.getStatus(0).quorumRound() - offset, createFullPayload()));
+            cluster.runFor(0);
+        }
+        cluster.runFor(1000);
+        return () -> deliveredCount[0];
     }
 
     private PayloadKey stagePayload(Bytes payload, List<Integer> recipients) {

@@ -261,3 +261,8 @@ Build `4a127bb0` with inline 2, 40 s of load and a drain of 30 s, in this order 
 | `73162cca` | 30,000 | Two, from a [checker's premise](review-checkers-0.5.0.md) | 44 of 47 caught within the time limit |
 | `9c6f4abd` | 30,400 | 63023941 was [a stall](bugs/read-pause-stopped-a-bare-quorum.md). In 63024926 and 63029326 a validator kept 34 full payloads of one creator, against a bound of 33; that is open | 44 of 47 caught within the time limit |
 | `e6cd33e1`, with that stall's fix | 1,200 | None | The other three were caught, at `9c6f4abd` |
+
+## Fourth series: the release
+
+**Questions,** which need 64 to 150 hosts. Does every honest order agree after 21 mixed liars and a power loss of all? How do three runs each of T3, mixed lies, 60 KB to three and silent censors differ?
+What are the figures of this release for the targets that it has never run: `global`, 150 validators with the final gateways, frozen validators, T12, T15 with unlimited load hosts, T16 and T17? Do 30,000 new seeds and the planted bugs pass?

@@ -187,7 +187,7 @@ public final class ConfirmedParents implements ParentPolicy {
         }
         if (state.isDeferred) {
             windows.chargeUnit(state, computeWeight(cost), limits.computeFraction(cost));
-            if (!mode.isEnforced(unit.getReference()) && !callbacks.isFaulty(creator)) {
+            if (!mode.isEnforced(unit.getReference())) {
                 skippedUnits.recordUnstagedUnit(unit.getReference(), limits.computeFraction(cost));
             }
             paceIfUnenforced(vote);

@@ -29,6 +29,12 @@ final class PacingStage {
      */
     private static final int EXPENSIVE_MEDIAN_FACTOR = 16;
 
+    /**
+     * A payload counts towards that total for at most so many certified heights, because a restart makes its creator abandon it. A liar
+     * gains nothing, since ordering frees the same space sooner.
+     */
+    private static final int MAX_POOL_HEIGHT_COUNT = 16;
+
     /** The pool's unused rate of this time is kept. */
     private static final long BURST_MILLIS = 64;
 
@@ -43,6 +49,7 @@ final class PacingStage {
         final int cost;
         boolean isInWindow;
         boolean isInPool;
+        int poolHeightCount;
 
         Charge(PacedPayload payload, int cost) {
             this.payload = payload;
@@ -126,14 +133,17 @@ final class PacingStage {
         hasChanged = true;
     }
 
-    /** Call when payloads may have closed. */
+    /** Call after each certified height. */
     void releaseCharges() {
         for (Account account : accounts) {
             account.openCharges.removeIf(charge -> {
                 boolean isClosed = !charge.payload.isOpen();
                 account.openCost -= isClosed ? charge.cost : 0;
                 account.windowCost -= isClosed && charge.isInWindow ? charge.cost : 0;
-                account.poolCost -= isClosed && charge.isInPool ? charge.cost : 0;
+                if (charge.isInPool && (isClosed || ++charge.poolHeightCount > MAX_POOL_HEIGHT_COUNT)) {
+                    charge.isInPool = false;
+                    account.poolCost -= charge.cost;
+                }
                 return isClosed;
             });
         }

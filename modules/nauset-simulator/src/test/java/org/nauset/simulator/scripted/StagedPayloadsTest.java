@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.MessageVerifier;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
@@ -212,7 +211,6 @@ class StagedPayloadsTest {
 
     /** Its last payloads have missed a peer, so it counts as a withholder whose open payloads wait for their units. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void creatorThatRestartsDuringStagingHasItsNextPayloadsOrdered() {
         startCluster(_ -> {});
         cluster.dropDeliveries(delivery ->

@@ -204,6 +204,7 @@ These record results, and decide nothing that a later entry could replace. The r
 | [credit-and-pipelining-trial](credit-and-pipelining-trial.md) | Credit, forwarding and pipelined payloads under faults and an upgrade |
 | [review-checkers](review-checkers.md) | Whether the fault checkers are still as strict |
 | [review-checkers-0.5.0](review-checkers-0.5.0.md) | The same, for the changes after release 0.4.0 |
+| [review-limits-0.5.0](review-limits-0.5.0.md) | Which added limits are shown to have no fix, and the tests of the open bugs |
 | [unexplained-observations](unexplained-observations.md) | Attempts to explain what release 0.4.0 saw once |
 | [review-staged-payloads](review-staged-payloads.md) | Attacks on the first implementation of staged payloads |
 | [review-version-5](review-version-5.md) | Checked sessions, final claims, attestations, and whether the changed checks are as strict |

@@ -99,3 +99,20 @@ The review covers every removed or changed line of tests, checks and planted bug
 | `GatewayHistoryTest.signsNothingBeforeItClosesAtAPrunedOrdinal` | `PRUNED` takes 0.5 s, as at real validators | Stricter |
 | `OverloadMonitorTest` | The pause's setup moved, and a longer case is an expected failure | The earlier assertion is unchanged |
 | Ten marks of expected failures | Removed | Limits and workloads are unchanged |
+
+## A last review against release 0.4.0 (model-written)
+
+Another model, which wrote none of these checks, read `git diff 970ee89 b6a7faf4` for each of them.
+
+| Check | Verdict |
+|---|---|
+| `checks/upgrade/upgrade.py` | As strict. From 0.3.0 it has the same steps, and `--short` is exactly what release 0.4.0 ran from 0.1.0. Waiting for the erasure of the genesis shares is stricter. It activates version 5, so no check activates version 4 with this release |
+| `checks/end_to_end`, the driver | **Weaker, and restored.** It restarted the gateways at a restore unless one had been ready when the backup was drawn, so a backup during any outage spared the restore under running instances. It now remembers whether the database has its tables |
+| `checks/end_to_end`, the rules | Stricter. A receipt of another kind now counts as an answer, but must belong to an unpaid line, and excludes exit code 0 |
+| `checks/promises` | Stricter |
+| `PaymentChecker` | Stricter for 404, exits and digests. It accepts one more 422 than in release 0.4.0, which [replaced a false `final`](bugs/key-outlives-retention.md), and only under the manual's conditions |
+| `ClientModel` | As strict. A stale entry skips the rules for expiry and delivery, but has fixed bytes, and `SessionKeyModel` must predict it |
+| `VoteChecker`, where a link counts as a confirmation | Sound, because the first validator that links a unit is still checked. **Tightened:** a link counted for every variant of that creator and round, and now counts for its digest only. Votes still count by creator and round |
+| `LiarPayloadMonitor` | New, so nothing is weaker. It stays as loose as described above |
+| `scenarios/README.md` | Only additions. No scenario of release 0.4.0 has changed |
+| `lyingProxiesKeepThePromise` | **Its assertion that the liars were proxies is back,** and passes. The harness now observes deliveries to liars, without which the original assertion cannot have passed either |

@@ -62,6 +62,8 @@ class FaultInjector:
         self.recovering_indexes: set[int] = set()
         # False if PostgreSQL's backup may precede the creation of the journal's tables.
         self.backup_has_tables = False
+        # True once an instance has been ready since the running database last lost its tables.
+        self.database_has_tables = False
         Path("backups").mkdir()
         Path("lost").mkdir()
 
@@ -261,7 +263,8 @@ class FaultInjector:
         if not consortium.can_seal.is_set():
             # Only protocol version 4 promises to survive the loss of a journal.
             action = "backup"
-        has_tables = any(instance.is_ready() for instance in instances)
+        if journal == "postgresql":
+            self.database_has_tables |= any(instance.is_ready() for instance in instances)
 
         def change_files() -> None:
             if action != "backup":
@@ -270,7 +273,9 @@ class FaultInjector:
                 source, destination = ("database", backup) if action == "backup" else (backup, "database")
                 replace_directory(destination, None if action == "wipe" else source)
                 if action == "backup":
-                    self.backup_has_tables = has_tables
+                    self.backup_has_tables = self.database_has_tables
+                else:
+                    self.database_has_tables = action == "restore" and self.backup_has_tables
             elif action == "backup":
                 with contextlib.closing(sqlite3.connect(SQLITE_JOURNAL)) as connection:
                     Path(backup).unlink(missing_ok=True)

@@ -43,3 +43,5 @@ A hostile sender's entry now costs a reader at most about four times an ordinary
 **Test.** `DisclosureTest.anImportOpensOnlyThatEntry`, which had asserted the leak, and `entriesWithASharedKeyBlockOpenWithTheKeyOrOneImport`; "a disclosed seed opens no other payload" in `sealing.test.ts`.
 
 **Earlier entries cannot be fixed.** Their ciphertexts are final and share one key, and an arbiter verifies a disclosure with that key. Only a zero-knowledge proof of the decryption could withhold it. So they are among the limits.
+
+**Later.** That proof would be a fix, so a [review](../review-limits-0.5.0.md) returned them to the known issues. `DisclosureTest.disclosureOpensNoOtherEntryWithTheSameKeyBlock` is expected to fail.

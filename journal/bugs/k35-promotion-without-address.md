@@ -6,3 +6,5 @@
 and alone hold the newest block. So an answer that needs q validators cannot be given. Validators could relay the standby's address, but it may not be reachable for other members' clients, which is why the member announces it.
 
 The member therefore counts among the f for clients until its address has moved, which the manual's promotion requires. That is now stated among the limits.
+
+**Later.** A [review](../review-limits-0.5.0.md) found that this argument holds only for today's calls, so it is a known issue again. `GatewayClaimTest.acquiresTheKeyWhileTheClusterOrdersWithAnUnannouncedStandby` is expected to fail.

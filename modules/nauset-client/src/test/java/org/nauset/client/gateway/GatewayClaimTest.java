@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nauset.client.ClientException;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.protocol.block.EntryLeaf;
@@ -36,6 +39,18 @@ final class GatewayClaimTest {
             claim.confirmOwnership(createLeaf(1), FakeCluster.TIMEOUT);
             assertThat(claim.isOwned(createLeaf(1))).isTrue();
         }
+    }
+
+    /** Validator 0 is down, and the standby of validator 1 votes at an address that no client knows. */
+    @Test
+    @ExpectedToFail(withExceptions = ClientException.class)
+    void acquiresTheKeyWhileTheClusterOrdersWithAnUnannouncedStandby() throws InterruptedException {
+        cluster.getValidator(0).crash();
+        cluster.getValidator(1).crash();
+        FakeCluster.assertAllFinal(FakeCluster.submitPayloads(cluster.openGateway(0), 0, 1));
+
+        GatewayClaim.acquire(cluster.getContext(), cluster.getGatewayCredentials(0), Duration.ofSeconds(2))
+                .close();
     }
 
     /** As after a restart of exactly a quorum, whose grants a waiting process has taken. */

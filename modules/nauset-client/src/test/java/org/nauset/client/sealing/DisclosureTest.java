@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientConfig;
 import org.nauset.client.ClientContext;
 import org.nauset.client.fake.Behavior;
@@ -63,6 +64,28 @@ class DisclosureTest extends SealingFixture {
     /** Release 0.4.0 sealed all entries in this way. */
     @Test
     void entriesWithASharedKeyBlockOpenWithTheKeyOrOneImport() throws IOException {
+        discloseEntryWithASharedKeyBlock();
+
+        assertThat(keyrings.openInstructions(2))
+                .extracting(OpenedPayload::plaintext)
+                .containsExactly(PAYMENT, PAYMENT, PAYMENT);
+        assertThat(keyrings.openInstructions(3))
+                .extracting(OpenedPayload::status)
+                .containsExactly(PayloadStatus.VALID, PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void disclosureOpensNoOtherEntryWithTheSameKeyBlock() throws IOException {
+        discloseEntryWithASharedKeyBlock();
+
+        assertThat(keyrings.openInstructions(3))
+                .extracting(OpenedPayload::status)
+                .containsExactly(PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE, PayloadStatus.KEY_UNAVAILABLE);
+    }
+
+    /** Seals three entries, the first two with one key block, and discloses the first to member 3. */
+    private void discloseEntryWithASharedKeyBlock() throws IOException {
         ClientConfig config =
                 ClientConfig.read(cluster.writeConfig(directory, CallerRole.GATEWAY, "shares_key_blocks = true"));
         try (ClientContext context = ClientContext.open(config)) {
@@ -73,13 +96,6 @@ class DisclosureTest extends SealingFixture {
                     gateway.submit(2, sealer.waitForPreparation(Instruction.createSealed(PAYMENT, Set.of(0, 2)))));
             disclosure.importSeed(clusterId, keyrings.openKeyring(3));
         }
-
-        assertThat(keyrings.openInstructions(2))
-                .extracting(OpenedPayload::plaintext)
-                .containsExactly(PAYMENT, PAYMENT, PAYMENT);
-        assertThat(keyrings.openInstructions(3))
-                .extracting(OpenedPayload::status)
-                .containsExactly(PayloadStatus.VALID, PayloadStatus.VALID, PayloadStatus.KEY_UNAVAILABLE);
     }
 
     @Test

@@ -2,9 +2,11 @@ package org.nauset.simulator.check;
 
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.nauset.consensus.message.PayloadKey;
 import org.nauset.consensus.message.PayloadVotes;
@@ -23,6 +25,8 @@ public final class VoteChecker {
         final BitSet confirmedPayloads = new BitSet();
 
         final BitSet confirmedUnits = new BitSet();
+        /** A link to one variant of a fork confirms no other. */
+        final Set<UnitReference> linkableUnits = new HashSet<>();
     }
 
     private final int minHolderCount;
@@ -62,12 +66,12 @@ public final class VoteChecker {
 
     /** An honest validator that may link unit has confirmed it, although it sends that vote only when a peer asks. */
     public void recordLinkableUnit(UnitReference unit) {
-        getVotes(unit.round()).confirmedUnits.set(unit.creator());
+        getVotes(unit.round()).linkableUnits.add(unit);
     }
 
     public boolean isConfirmedUnit(UnitReference unit) {
         RoundVotes votes = votesByRound.get(unit.round());
-        return votes != null && votes.confirmedUnits.get(unit.creator());
+        return votes != null && (votes.confirmedUnits.get(unit.creator()) || votes.linkableUnits.contains(unit));
     }
 
     /** A unit that is linkable for another reason is also confirmed, so only a staged payload needs holders. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
 import org.nauset.consensus.message.PeerMessage;
@@ -259,11 +260,34 @@ class ByzantineSourceTest {
         assertThat(measureCatchUpMillisBesidePaddingLiars()).isLessThan(3000);
     }
 
-    /** The worst draw: the first f sources stall at one chunk. No block arrives, as after retention. */
     @ParameterizedTest
     @CsvSource({"25, 1, 0", "7, 45000, 1"})
     void firstFSourcesThatStallDelayTheSnapshotByUnderThreeSeconds(
             int validatorCount, int gatewayCount, int stalledChunkIndex) {
+        Set<Integer> liars = new TreeSet<>();
+        ScriptedCluster cluster = startStalledDownload(validatorCount, gatewayCount, stalledChunkIndex, liars);
+
+        cluster.runFor(1000);
+        assertThat(cluster.getStatus(0).certifiedHeight()).isLessThan(60);
+        cluster.runFor(2000);
+
+        assertThat(liars).hasSize(Genesis.computeFaultBound(validatorCount));
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThanOrEqualTo(60);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void firstFSourcesThatStallDelayTheSnapshotByUnderHalfASecond() {
+        ScriptedCluster cluster = startStalledDownload(7, 1, 0, new TreeSet<>());
+
+        cluster.runFor(500);
+
+        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThanOrEqualTo(60);
+    }
+
+    /** The worst draw: the first f sources, which it adds to liars, stall at one chunk. No block arrives, as after retention. */
+    private static ScriptedCluster startStalledDownload(
+            int validatorCount, int gatewayCount, int stalledChunkIndex, Set<Integer> liars) {
         ScriptedCluster cluster = new ScriptedCluster(script -> {
             script.validatorCount = validatorCount;
             script.gatewayCount = gatewayCount;
@@ -273,7 +297,6 @@ class ByzantineSourceTest {
         int faultBound = Genesis.computeFaultBound(validatorCount);
         cluster.stopValidator(0);
         cluster.waitForHeight(70);
-        Set<Integer> liars = new TreeSet<>();
         cluster.dropDeliveries(delivery -> {
             if (!(delivery.message() instanceof SnapshotRequest request)) {
                 return delivery.message() instanceof BlockReply;
@@ -286,13 +309,7 @@ class ByzantineSourceTest {
         });
         cluster.startValidator(0);
         cluster.waitUntil("the first request", () -> !liars.isEmpty());
-
-        cluster.runFor(1000);
-        assertThat(cluster.getStatus(0).certifiedHeight()).isLessThan(60);
-        cluster.runFor(2000);
-
-        assertThat(liars).hasSize(faultBound);
-        assertThat(cluster.getStatus(0).certifiedHeight()).isGreaterThanOrEqualTo(60);
+        return cluster;
     }
 
     /** Validators 1 to 5 of 16 send padding instead of a snapshot, and no block arrives, as after retention. */

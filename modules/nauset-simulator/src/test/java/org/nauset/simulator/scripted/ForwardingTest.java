@@ -3,6 +3,7 @@ package org.nauset.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.ForwardedEnvelopes;
 import org.nauset.consensus.message.ForwardingAllowance;
 import org.nauset.consensus.message.PeerVersion;
@@ -185,14 +187,35 @@ class ForwardingTest {
         assertLatency(cluster, 3000);
     }
 
+    /** Three liars follow the protocol, with a load that no proxies could carry. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void liarsThatBroadcastAndForwardHeavilyDelayNoBusyMember() {
+        ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, _ -> {});
+        String[] payloads = Collections.nCopies(12, "x".repeat(850)).toArray(String[]::new);
+
+        for (int step = 0; step < 600; step++) {
+            for (int index : FAULTY_INDEXES) {
+                cluster.submitEnvelope(index, cluster.signInstructions(nextSequence, payloads));
+                nextSequence += payloads.length;
+            }
+            runLoad(cluster, STEP_MILLIS, List.of(0), /* isMeasured= */ true);
+        }
+        cluster.runFor(3000);
+
+        assertThat(latencyMillis.getCountBetweenValues(0, 3000)).isEqualTo(measuredCount);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"ABUSE_FORWARDING", "WITHHOLD"})
     void lyingProxiesKeepThePromise(FaultAction action) {
         ScriptedCluster cluster = createCluster(UPLINK_BYTES_PER_SECOND, script -> assignLie(script, action));
 
         runLoad(cluster, 2500, List.of(0), /* isMeasured= */ false);
+        FAULTY_INDEXES.forEach(index -> cluster.observeLiarDeliveries(index, this::recordProxy));
         runLoad(cluster, 8000, List.of(0), /* isMeasured= */ true);
 
+        assertThat(proxyIndexes).containsAll(FAULTY_INDEXES);
         assertLatency(cluster, 3000);
     }
 
@@ -338,12 +361,14 @@ class ForwardingTest {
         });
         cluster.listRunningIndexes()
                 .forEach(index -> cluster.simulation.getNetwork().setSendRate(index, uplinkBytesPerSecond));
-        cluster.observeDeliveries(delivery -> {
-            if (delivery.message() instanceof ForwardedEnvelopes && delivery.sender() == 0) {
-                proxyIndexes.add(delivery.recipient());
-            }
-        });
+        cluster.observeDeliveries(this::recordProxy);
         return cluster;
+    }
+
+    private void recordProxy(ScriptedCluster.Delivery delivery) {
+        if (delivery.message() instanceof ForwardedEnvelopes && delivery.sender() == 0) {
+            proxyIndexes.add(delivery.recipient());
+        }
     }
 
     private void runLoad(ScriptedCluster cluster, int millis, List<Integer> validatorIndexes, boolean isMeasured) {

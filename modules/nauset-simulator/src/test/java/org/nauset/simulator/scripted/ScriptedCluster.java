@@ -167,6 +167,23 @@ final class ScriptedCluster {
         observers.add(observer);
     }
 
+    /** The observer sees each message that reaches the core of the liar with that index. */
+    void observeLiarDeliveries(int index, Consumer<Delivery> observer) {
+        SimulatedProcess process = getProcess(index);
+        simulation.getNetwork().attachEndpoint(index, new NetworkEndpoint() {
+            @Override
+            public void handleMessage(int peerIndex, VerifiedMessage verified) {
+                observer.accept(new Delivery(peerIndex, index, verified.getMessage()));
+                process.handleMessage(peerIndex, verified);
+            }
+
+            @Override
+            public void handlePeerConnected(int peerIndex) {
+                process.handlePeerConnected(peerIndex);
+            }
+        });
+    }
+
     void recordBlockRequests(int sender, List<BlockRequest> requests) {
         observeDeliveries(delivery -> {
             if (delivery.sender() == sender && delivery.message() instanceof BlockRequest request) {

@@ -1,5 +1,8 @@
 package org.nauset.gateway.internal.store;
 
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.JournalException;
@@ -9,6 +12,9 @@ import org.nauset.protocol.encoding.Bytes;
 /** Computes one journal's checksums, and remembers damage until the instance has repaired it. For one thread. */
 public final class IntegrityChecker {
     private final Bytes journalIdentity;
+    /** Their checksums are right, but a later version has replaced them. */
+    private final Set<StoredRow> outdatedRows = new HashSet<>();
+
     private @Nullable String damage;
     private long readableOutcomeCount = Long.MAX_VALUE;
 
@@ -48,6 +54,7 @@ public final class IntegrityChecker {
 
     public void clearDamage() {
         damage = null;
+        outdatedRows.clear();
         readableOutcomeCount = Long.MAX_VALUE;
     }
 
@@ -58,6 +65,10 @@ public final class IntegrityChecker {
 
     void recordReadableOutcomeCount(long rowCount) {
         readableOutcomeCount = rowCount;
+    }
+
+    void recordOutdatedRows(Collection<StoredRow> rows) {
+        outdatedRows.addAll(rows);
     }
 
     /** Returns the exception that ends the instance's hold of the journal. */
@@ -83,6 +94,8 @@ public final class IntegrityChecker {
 
     public boolean isIntact(Table table, StoredRow row) {
         return row.checksum()
-                == createRow(table, row.key(), row.sortValue(), row.content()).checksum();
+                        == createRow(table, row.key(), row.sortValue(), row.content())
+                                .checksum()
+                && (outdatedRows.isEmpty() || !outdatedRows.contains(row));
     }
 }

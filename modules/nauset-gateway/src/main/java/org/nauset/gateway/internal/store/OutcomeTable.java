@@ -1,17 +1,22 @@
 package org.nauset.gateway.internal.store;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.nauset.gateway.internal.port.JournalException;
+import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.encoding.Digest;
 
 /**
  * {@link Table#OUTCOMES} with every read checked: a row by its checksum, and the absence of a row by the {@link KeySums}. So damage
- * is also found if it appears while the instance runs. For one thread.
+ * is also found if it appears while the instance runs. The sums cover only keys, so a replaced row leaves a <em>tombstone</em>: an empty row
+ * whose key is a hash of the earlier version. It reveals that version if a lost write brings it back. For one thread.
  */
 public final class OutcomeTable {
     private final RowStore store;
@@ -48,20 +53,40 @@ public final class OutcomeTable {
         if (!rows.keySet().equals(presentKeys)) {
             throw recordDamage("a key of the index has no row");
         }
+        Map<Bytes, StoredRow> rowsByTombstoneKey = new LinkedHashMap<>();
+        rows.values().forEach(row -> rowsByTombstoneKey.put(computeTombstoneKey(row), row));
+        rowsByTombstoneKey.keySet().retainAll(selectPresentKeys(List.copyOf(rowsByTombstoneKey.keySet())));
+        if (!rowsByTombstoneKey.isEmpty()) {
+            JournalException damage =
+                    recordDamage("row_count=" + rowsByTombstoneKey.size() + " rows have an earlier version");
+            checker.recordOutdatedRows(rowsByTombstoneKey.values());
+            throw damage;
+        }
         return rows;
     }
 
     /** Adds each row, or replaces the one with its key. The keys are distinct. */
     public void putRows(List<StoredRow> rows) throws JournalException {
-        List<Bytes> keys = rows.stream().map(StoredRow::key).toList();
-        Set<Bytes> presentKeys = selectPresentKeys(keys);
-        store.putRows(
-                Table.OUTCOMES,
-                rows.stream().filter(row -> presentKeys.contains(row.key())).toList());
-        store.addRows(
-                Table.OUTCOMES,
-                rows.stream().filter(row -> !presentKeys.contains(row.key())).toList());
-        keys.stream().filter(key -> !presentKeys.contains(key)).forEach(keySums::addKey);
+        List<Bytes> tombstoneKeys =
+                rows.stream().map(OutcomeTable::computeTombstoneKey).toList();
+        Map<Bytes, StoredRow> storedRows =
+                findRows(Stream.concat(rows.stream().map(StoredRow::key), tombstoneKeys.stream())
+                        .toList());
+        // A row may return to an earlier version on purpose.
+        removeRows(tombstoneKeys.stream().filter(storedRows::containsKey).toList());
+        List<StoredRow> replacingRows = new ArrayList<>();
+        List<StoredRow> addedRows = new ArrayList<>();
+        for (StoredRow row : rows) {
+            StoredRow stored = storedRows.get(row.key());
+            (stored == null ? addedRows : replacingRows).add(row);
+            if (stored != null && stored.checksum() != row.checksum()) {
+                addedRows.add(createRow(
+                        computeTombstoneKey(stored), Math.max(stored.sortValue(), row.sortValue()), Bytes.EMPTY));
+            }
+        }
+        store.putRows(Table.OUTCOMES, replacingRows);
+        store.addRows(Table.OUTCOMES, addedRows);
+        addedRows.forEach(row -> keySums.addKey(row.key()));
         // A split reads every key of its bucket, so a faster pace would halve the rate of the journal while it lasts.
         List<KeySums.Bucket> fullBuckets = keySums.listFullBuckets((rows.size() + 1) / 2);
         if (!fullBuckets.isEmpty()) {
@@ -78,8 +103,24 @@ public final class OutcomeTable {
         long expiredCount = findRows(keys).values().stream()
                 .filter(row -> row.sortValue() < endMillis)
                 .count();
-        if (expiredCount != keys.size() || store.removeRows(Table.OUTCOMES, keys) != keys.size()) {
+        if (expiredCount != keys.size()) {
             throw recordDamage("the index of decided_millis differs from the rows");
+        }
+        removeRows(keys);
+    }
+
+    /** A stored format. */
+    private static Bytes computeTombstoneKey(StoredRow row) {
+        return Digest.computeSha256(
+                        row.key(),
+                        new ByteWriter(Integer.BYTES).writeInt(row.checksum()).toBytes())
+                .toBytes()
+                .slice(0, StoredRow.KEY_BYTES);
+    }
+
+    private void removeRows(List<Bytes> keys) throws JournalException {
+        if (store.removeRows(Table.OUTCOMES, keys) != keys.size()) {
+            throw recordDamage("a row that was found cannot be removed");
         }
         keys.forEach(keySums::removeKey);
     }

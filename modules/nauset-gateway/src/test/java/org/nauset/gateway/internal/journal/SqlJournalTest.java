@@ -107,6 +107,49 @@ class SqlJournalTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void replacedOutcomeThatReappearsIsNeitherReadNorExpired(boolean isRetaken, boolean isExpired) throws Exception {
+        HeldJournal filled = fillJournal(port, outcomes, pendingRows);
+        databases.executeSql(
+                "a", "CREATE TABLE earlier_rows AS SELECT * FROM nauset_key_outcomes WHERE decided_millis = 3");
+        List<OutcomeRow> laterUse = List.of(createLaterUse(outcomes.get(3)));
+        filled.putOutcomes(laterUse);
+        filled.commitChanges(STATE);
+        databases.executeSql("a", """
+                DELETE FROM nauset_key_outcomes WHERE key_digest IN (SELECT key_digest FROM earlier_rows);
+                INSERT INTO nauset_key_outcomes SELECT * FROM earlier_rows; DROP TABLE earlier_rows""");
+        HeldJournal journal = isRetaken ? retakeJournal(port) : filled;
+
+        assertThatThrownBy(
+                        isExpired
+                                ? () -> journal.removeExpiredOutcomes(10, 100)
+                                : () -> findOutcomes(journal, laterUse))
+                .hasMessageContaining("the journal is damaged");
+        HeldJournal repaired = retakeJournal(port);
+        assertThat(repaired.getState()).isEqualTo(CONTEXT.createEmptyState());
+        assertThat(findOutcomes(repaired, outcomes)).hasSize(outcomes.size() - 1);
+        repaired.putOutcomes(laterUse);
+        assertThat(findOutcomes(repaired, laterUse)).isEqualTo(laterUse);
+    }
+
+    @Test
+    void outcomeThatIsWrittenBackIsNoDamageAndLeavesNoRowAfterItsRetention() throws Exception {
+        HeldJournal journal = fillJournal(port, outcomes, pendingRows);
+        journal.putOutcomes(List.of(createLaterUse(outcomes.get(3))));
+
+        journal.putOutcomes(outcomes);
+        journal.commitChanges(STATE);
+
+        journal = retakeJournal(port);
+        assertThat(findOutcomes(journal, outcomes)).containsExactlyInAnyOrderElementsOf(outcomes);
+        journal.removeExpiredOutcomes(Long.MAX_VALUE, 100);
+        journal.commitChanges(STATE);
+        // A remaining row would be missed, and cause a repair.
+        databases.executeSql("a", "DELETE FROM nauset_key_outcomes");
+        assertThat(retakeJournal(port).getState()).isEqualTo(STATE);
+    }
+
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
@@ -286,6 +329,10 @@ class SqlJournalTest {
         HeldJournal retaken = retakeJournal(port);
         assertThat(retaken.readPendingRows()).isEqualTo(renumberedRows);
         assertThat(retaken.getState()).isEqualTo(STATE);
+    }
+
+    private static OutcomeRow createLaterUse(OutcomeRow row) {
+        return new OutcomeRow(row.requestDigest(), 100, null, row.receipt(), /* isRecovered= */ false, 1000);
     }
 
     private static List<PendingRow> createLargeRows() {

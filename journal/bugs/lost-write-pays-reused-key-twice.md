@@ -1,0 +1,20 @@
+# A lost page write made the durable gateway pay a reused key twice
+
+**Found by** an independent test, on SQLite and PostgreSQL.
+
+**How it showed.** A key was paid again after its retention, while its expired row still existed. The test put the table's earlier page back. The new payment then got 404, and its retry was paid.
+
+**Cause.** The [sums](../gateway-journal-format-3.md#proving-that-a-key-is-absent) and the committed totals cover only keys. The earlier version of a replaced row has the same key and a right checksum, and counted as expired.
+
+| Option | Judgement |
+|---|---|
+| Add the row's time or checksum to the sums | Each read of a bucket, and each split, would need the rows and not only the key index. The totals of 0.4.0's journals would need a conversion |
+| Check each row against the index of times | In PostgreSQL, that index still has the entry of the earlier version |
+| **A tombstone for each replaced version** | An empty row whose key is a hash of the key and the earlier checksum. The existing sums prove its absence, and it expires with the new row |
+
+**Fix.** A row that is read or expired while its tombstone exists is damage. The repair drops it, and replays the receipts. If the tombstone's write is lost too, the totals differ.
+
+**Cost.** One SHA-256 and one test of the Bloom filter per written, found or expired row, and a query where that filter errs. A replacement reads the row, and adds one. The rate was not measured again.
+Rows that release 0.4.0 has replaced have no tombstone.
+
+**Test.** `SqlJournalTest.replacedOutcomeThatReappearsIsNeitherReadNorExpired`. The finder's script passes on both databases.

@@ -27,3 +27,5 @@ submitted with P and with Q have the same order, and the journal has lost the ro
 
 The gateway gives the outcome. It is true in both, because `cancelled` and `expired` say that the key's payload will never be in the order. A 409 would be false in the first, and a 422 would deny a correct retry a
 proven outcome.
+
+**Test.** `UpgradeTest.retryOfAPendingKeyWithTwoFlippedBitsIsPaidOnce` runs history 2, and is expected to fail.

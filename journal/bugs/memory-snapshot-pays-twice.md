@@ -56,3 +56,19 @@ that of a gateway that has merely crashed, so closing this would refuse all new 
 
 **Tests.** `MemorySnapshotTest` runs two equal production state machines against the production ledger, in 200 random schedules. Version 4 repeats keys, and version 5 none. It replaces the expected failure above, which demanded that the copy
 does not sign. `CheckedSessionTest` has the rule, and `SessionOrderingTest.checkedSessionRejectsARepeatedKeyAfterARestartAndAWipe` its snapshots and stored blocks.
+
+## Later: what the copy can know
+
+"Its journal then equals that of a gateway that has merely crashed" is true, but its clocks do not. Both remaining cases had a local fix.
+
+| Case | Fix | Still open |
+|---|---|---|
+| Pruned receipts | A copy whose clocks continue is behind the block time by the snapshot's age. If that lag has grown by over a minute between two session starts of one process, its numbers account for no pruned entry, and unknown keys get 422. A step of the wall clock now counts too while the next session opens | A snapshot under a minute old; a copy that restarts or retakes its journal before its next session |
+| 404 | The quorum that confirms the session must also report no more entries than this instance has numbered. Otherwise the answer is 503 | A copy that has numbered at least as many keys as its original, until the first of their receipts arrives |
+
+A limit on the lag itself would survive a restart. It was rejected, because any gateway with a slow clock would then refuse new keys for a week after a crash with pruned receipts. Waiting with each 404 until the stream has reached
+the quorum's ordinal would close the second case, but adds a receipt latency to every 404 of a busy gateway, and a queue of lookups. It was not built. A 404 is not final in any case, and the ledger rejects the retry's second payment.
+
+**Cost.** If a process's clock falls a minute behind, or steps while it opens a later session, and receipts of its previous session are pruned unread, it refuses unknown keys until an archive delivers them or the retention ends.
+
+**Tests.** `GatewayStateMachineTest.resumedSnapshotWhoseClocksAreBehindAttributesNoPrunedReceiptToItsRows` and `resumedSnapshotDeniesNoKeyWhileTheOrderHasMoreEntriesThanItHasNumbered` failed without the fixes. No real snapshot of a machine was resumed.

@@ -171,14 +171,15 @@ class SqliteGatewayTest extends GatewayFixture {
         try (SessionConfirmer confirmer =
                 new SessionConfirmer(cluster.getContext(), cluster.getGatewayCredentials(0))) {
             cluster.getValidator(3).crash();
-            waitUntil(() -> waitForResult(confirmer.confirmSession(1)));
+            waitUntil(() -> waitForResult(confirmer.confirmSession(1, () -> 1)));
 
             openActiveGateway("b").close();
-            assertThat(waitForResult(confirmer.confirmSession(1))).isFalse();
-            waitUntil(() -> waitForResult(confirmer.confirmSession(2)));
+            assertThat(waitForResult(confirmer.confirmSession(1, () -> 1))).isFalse();
+            waitUntil(() -> waitForResult(confirmer.confirmSession(2, () -> 2)));
+            assertThat(waitForResult(confirmer.confirmSession(2, () -> 1))).isFalse();
 
             cluster.getValidator(2).crash();
-            assertThat(waitForResult(confirmer.confirmSession(2))).isFalse();
+            assertThat(waitForResult(confirmer.confirmSession(2, () -> 2))).isFalse();
         }
     }
 

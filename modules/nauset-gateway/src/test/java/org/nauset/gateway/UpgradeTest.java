@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.gateway.Gateway;
 import org.nauset.client.gateway.Outcome;
@@ -116,6 +117,22 @@ class UpgradeTest extends GatewayFixture {
             assertThat(waitForOutcome(gateway.find("j2")).status()).isEqualTo(Outcome.Status.FINAL);
             gateway.close();
         }
+        assertOrderedOnce(3);
+    }
+
+    /** A known issue: the row equals an intact one of another key. See journal/bugs/limits-of-the-conversion.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void retryOfAPendingKeyWithTwoFlippedBitsIsPaidOnce() throws Exception {
+        databases.executeSql("a", "UPDATE nauset_pending SET idempotency_key = 'h2' WHERE idempotency_key = 'k2'");
+        cluster.activateSessionVersion();
+        convertJournal();
+        DurableGateway gateway = openUpgradedGateway();
+        waitForPhase(gateway, Phase.ACTIVE);
+        waitForOutcome(gateway.find("h2"));
+
+        waitForOutcome(gateway.submit("k2", createPayload(2)));
+
         assertOrderedOnce(3);
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.Credentials;
@@ -50,7 +51,7 @@ public final class SessionConfirmer implements AutoCloseable {
         }
     }
 
-    private record Query(long sessionNumber, CompletableFuture<Boolean> result) {}
+    private record Query(long sessionNumber, LongSupplier maxNextOrdinal, CompletableFuture<Boolean> result) {}
 
     private final ClientContext context;
     private final Credentials credentials;
@@ -74,14 +75,20 @@ public final class SessionConfirmer implements AutoCloseable {
                 this::closeIdleLinks, IDLE_TIMEOUT_MILLIS, IDLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Completes with true once a quorum has reported no session after sessionNumber since this call, and otherwise with false. */
-    public synchronized CompletableFuture<Boolean> confirmSession(long sessionNumber) {
+    /**
+     * Completes with true once a quorum has reported no session after sessionNumber since this call, and otherwise with false.
+     *
+     * @param maxNextOrdinal is called on any thread after each reply. A reply with a higher next_ordinal confirms nothing. Calls with
+     *     one sessionNumber may use each other's.
+     */
+    public synchronized CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal) {
         if (executor.isShutdown()) {
             return CompletableFuture.completedFuture(false);
         }
         if (nextQuery == null || nextQuery.sessionNumber() != sessionNumber) {
             Query query = new Query(
                     sessionNumber,
+                    maxNextOrdinal,
                     new CompletableFuture<Boolean>()
                             .completeOnTimeout(false, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
             nextQuery = query;
@@ -147,7 +154,9 @@ public final class SessionConfirmer implements AutoCloseable {
                         NausetGrpc.getGetGatewayStatusMethod(), GetGatewayStatusRequest.getDefaultInstance(), TIMEOUT)
                 .handle((status, failure) -> {
                     link.hasFailed = failure != null;
-                    return failure == null && status.getSessionNumber() <= query.sessionNumber();
+                    return failure == null
+                            && status.getSessionNumber() <= query.sessionNumber()
+                            && status.getNextOrdinal() <= query.maxNextOrdinal().getAsLong();
                 });
     }
 

@@ -77,6 +77,10 @@ final class GatewayAccess {
         return ports.getIdentity().computeId();
     }
 
+    long getNextOrdinal() {
+        return nextOrdinal;
+    }
+
     /** That of the last certified open_session. */
     long getSessionNumber() {
         return sessionNumber;

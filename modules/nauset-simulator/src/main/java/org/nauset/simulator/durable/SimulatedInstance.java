@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.gateway.GatewaySettings;
@@ -146,8 +147,10 @@ final class SimulatedInstance implements ClusterPort, GatewayClock {
     }
 
     @Override
-    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
-        return CompletableFuture.completedFuture(!network.isIsolated() && access.getSessionNumber() <= sessionNumber);
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal) {
+        return CompletableFuture.completedFuture(!network.isIsolated()
+                && access.getSessionNumber() <= sessionNumber
+                && access.getNextOrdinal() <= maxNextOrdinal.getAsLong());
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -235,7 +236,7 @@ class MemorySnapshotTest {
         }
 
         @Override
-        public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
+        public CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal) {
             return CompletableFuture.completedFuture(true);
         }
 

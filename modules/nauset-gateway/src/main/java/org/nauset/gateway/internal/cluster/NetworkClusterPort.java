@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.cluster;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.client.ClientContext;
 import org.nauset.client.ClusterWatcher;
@@ -47,8 +48,8 @@ public final class NetworkClusterPort implements ClusterPort {
     }
 
     @Override
-    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
-        return sessionConfirmer.confirmSession(sessionNumber);
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal) {
+        return sessionConfirmer.confirmSession(sessionNumber, maxNextOrdinal);
     }
 
     @Override

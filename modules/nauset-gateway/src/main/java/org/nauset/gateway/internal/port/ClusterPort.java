@@ -1,6 +1,7 @@
 package org.nauset.gateway.internal.port;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.genesis.Committee;
@@ -17,8 +18,11 @@ public interface ClusterPort extends AutoCloseable {
     /** Completes with true once a quorum has reported its epoch after this call, and with false after a few seconds. */
     CompletableFuture<Boolean> confirmCommittee();
 
-    /** Completes with true once a quorum has reported no session after sessionNumber since this call, and otherwise with false. */
-    CompletableFuture<Boolean> confirmSession(long sessionNumber);
+    /**
+     * Completes with true once a quorum has reported no session after sessionNumber, and no next ordinal above maxNextOrdinal, since
+     * this call. Otherwise it completes with false.
+     */
+    CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal);
 
     /**
      * Starts to read the gateway's receipts at fromOrdinal, and to ask for its session ID.

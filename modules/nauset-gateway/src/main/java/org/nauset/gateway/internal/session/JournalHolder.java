@@ -267,6 +267,11 @@ final class JournalHolder implements AutoCloseable {
     private void handleSessionStart(SessionStart start) throws JournalException {
         recordSessionId(start.sessionId(), /* isReported= */ false);
         if (opener.tryStartSession(start.sessionId())) {
+            if (suspensionDetector.recordSessionStart(records.getRetention().getNewestBlockMillis())) {
+                LOGGER.warn(
+                        "The process may have been suspended, because its clocks have fallen behind the block time");
+                records.markSessionShared();
+            }
             records.startSession(start);
             channel.startSession(start.sessionId(), start.firstSequence());
             state = SessionState.OPEN;
@@ -314,7 +319,7 @@ final class JournalHolder implements AutoCloseable {
     private boolean checkSuspension() {
         SuspensionDetector.Suspension suspension = suspensionDetector.detectSuspension();
         if (suspension != null && !state.isRevoked()) {
-            if (suspension.mayBeLate() && state == SessionState.OPEN) {
+            if (suspension.mayBeLate() && suspensionDetector.hasHadSession()) {
                 records.markSessionShared();
             }
             endSession(suspension.description());

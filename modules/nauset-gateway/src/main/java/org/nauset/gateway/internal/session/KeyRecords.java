@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nauset.gateway.internal.port.EarlierRecords;
 import org.nauset.gateway.internal.port.HeldJournal;
@@ -48,6 +49,9 @@ final class KeyRecords {
     private final UnreadEntries unreadEntries;
     private @Nullable Receipt revocation;
 
+    /** The gateway's next ordinal once each number that this journal has given out in its open session is final. */
+    private final AtomicLong maxNextOrdinal = new AtomicLong();
+
     KeyRecords(InstanceContext context, HeldJournal journal, PendingTable table) {
         this.context = context;
         this.journal = journal;
@@ -64,6 +68,11 @@ final class KeyRecords {
 
     long getNextOrdinal() {
         return nextOrdinal;
+    }
+
+    /** Thread-safe. */
+    long getMaxNextOrdinal() {
+        return maxNextOrdinal.get();
     }
 
     long getSessionNumber() {
@@ -186,6 +195,7 @@ final class KeyRecords {
         sessionNumber = start.sessionId().number();
         table.renumberRows(start.firstSequence());
         nextSequence = start.firstSequence() + table.getCount();
+        maxNextOrdinal.set(nextOrdinal + table.getCount());
     }
 
     /** A copy of this process may have used the session's numbers for keys that the journal lacks, so they account for no pruned entry. */
@@ -216,6 +226,7 @@ final class KeyRecords {
 
     /** G4: gives the unknown key of submission its one number in this session. */
     PendingKey addPendingKey(Request submission) {
+        maxNextOrdinal.incrementAndGet();
         return table.addRow(new PendingRow(
                 submission.key(),
                 submission.requestDigest(),

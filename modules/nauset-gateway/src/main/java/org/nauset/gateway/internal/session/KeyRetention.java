@@ -54,7 +54,7 @@ final class KeyRetention {
         return getBlockMillis(receipt) + context.keyRetention().toMillis() < timeMillis;
     }
 
-    private long getNewestBlockMillis() {
+    long getNewestBlockMillis() {
         BlockHeader header = context.cluster().getVerifiedHeader();
         return Math.max(receiptMillis, header == null ? 0 : header.timestampMillis());
     }

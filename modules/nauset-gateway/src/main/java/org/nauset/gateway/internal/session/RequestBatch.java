@@ -201,13 +201,13 @@ final class RequestBatch {
         }
     }
 
-    /** An instance with another copy of the journal may have opened a session, and paid the key. Nothing follows a revocation. */
+    /** An instance with another copy of the journal may have paid the key in a later session, and one with a copy of the memory in this one. Nothing follows a revocation. */
     @SuppressWarnings("FutureReturnValueIgnored") // A confirmation does not fail.
     private void denyAfterConfirmation(Request request) {
         String message = "idempotency_key=" + request.key() + " is not in the journal";
         CompletableFuture<Boolean> confirmation = state == SessionState.REVOKED
                 ? CompletableFuture.completedFuture(true)
-                : context.cluster().confirmSession(records.getSessionNumber());
+                : context.cluster().confirmSession(records.getSessionNumber(), records::getMaxNextOrdinal);
         confirmation.thenAccept(
                 isConfirmed -> request.reply()
                         .completeExceptionally(
@@ -216,7 +216,7 @@ final class RequestBatch {
                                         : new ClientException(
                                                 ErrorCode.UNAVAILABLE,
                                                 message
-                                                        + ", but no quorum of validators has confirmed that this instance has the newest session")));
+                                                        + ", but no quorum of validators has confirmed that this instance has the newest session and has numbered all of its entries")));
     }
 
     private void answerWithOutcome(Request request, OutcomeRow row) {

@@ -9,17 +9,36 @@ final class SuspensionDetector {
     /** A resumed machine's monotonic clock may continue where it stopped, while its wall clock is set. */
     static final long MAX_CLOCK_STEP_MILLIS = 1_000;
 
+    /** A majority of wrong clocks can move the block time ahead by this much. */
+    static final long MAX_CLOCK_LAG_GROWTH_MILLIS = 60_000;
+
     /** @param mayBeLate true if the process may have resumed earlier, because only its wall clock shows it, once that is set */
     record Suspension(String description, boolean mayBeLate) {}
 
     private final GatewayClock clock;
     private long lastMonotonicMillis;
     private long lastWallMillis;
+    /** By how much the wall clock was behind the block time at the last session start, or -1 before the first. */
+    private long clockLagMillis = -1;
 
     SuspensionDetector(GatewayClock clock) {
         this.clock = clock;
         lastMonotonicMillis = clock.getMonotonicMillis();
         lastWallMillis = clock.getWallMillis();
+    }
+
+    /**
+     * Returns whether the wall clock has fallen behind the block time since the previous call, as after a snapshot whose clocks both
+     * continue where they stopped.
+     */
+    boolean recordSessionStart(long newestBlockMillis) {
+        long previousLagMillis = clockLagMillis;
+        clockLagMillis = Math.max(0, newestBlockMillis - clock.getWallMillis());
+        return previousLagMillis >= 0 && clockLagMillis - previousLagMillis > MAX_CLOCK_LAG_GROWTH_MILLIS;
+    }
+
+    boolean hasHadSession() {
+        return clockLagMillis >= 0;
     }
 
     /** Returns a suspension since the last call, or null if the clocks show none. */

@@ -576,7 +576,51 @@ class GatewayStateMachineTest extends ScriptedFixture {
         assertFailure(first.submit("paid by the original", "pay"), AmbiguousKeyException.class);
     }
 
-    /** A known issue: the journal has numbered as many keys as the pruned receipts have. See journal/bugs/memory-snapshot-pays-twice.md. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedSnapshotWhoseClocksAreBehindAttributesNoPrunedReceiptToItsRows(boolean setsClockWhileOpening) {
+        first.openSession();
+        ledger.orderRow(ScriptedInstance.createRow("paid by the original", "pay", 0));
+        ledger.nowMillis += 3_600_000;
+        first.wallOffsetMillis = -3_600_000;
+        first.monotonicOffsetMillis = -3_600_000;
+        first.submit("new", "pay");
+
+        first.skipReceipts();
+        if (setsClockWhileOpening) {
+            first.wallOffsetMillis = 0;
+        }
+        first.openSession();
+
+        assertFailure(first.submit("paid by the original", "pay"), AmbiguousKeyException.class);
+    }
+
+    @Test
+    void instanceWhoseClockIsAlwaysBehindAttributesPrunedReceiptsToItsRows() {
+        first.wallOffsetMillis = -3_600_000;
+        first.openSession();
+        first.submit("a", "pay");
+        ledger.orderRow(first.sentRows.get(0));
+
+        first.skipReceipts();
+        first.openSession();
+
+        payKey(first, "new", "pay");
+    }
+
+    @Test
+    void resumedSnapshotDeniesNoKeyWhileTheOrderHasMoreEntriesThanItHasNumbered() {
+        first.openSession();
+        first.submit("a", "pay");
+        ledger.orderRow(first.sentRows.get(0));
+        assertError(first.sendRequest(Request.Kind.FIND, "paid by the original", ""), ErrorCode.NOT_FOUND);
+
+        ledger.orderRow(ScriptedInstance.createRow("paid by the original", "pay", 1));
+
+        assertError(first.sendRequest(Request.Kind.FIND, "paid by the original", ""), ErrorCode.UNAVAILABLE);
+    }
+
+    /** A known issue: the snapshot is under a minute old, and has numbered as many keys as the pruned receipts have. See journal/bugs/memory-snapshot-pays-twice.md. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void resumedSnapshotWhoseClocksContinueAttributesNoPrunedReceiptToItsRows() {

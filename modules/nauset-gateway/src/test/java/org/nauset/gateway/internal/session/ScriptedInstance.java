@@ -45,6 +45,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     final List<PendingRow> sentRows = new ArrayList<>();
 
     long wallOffsetMillis;
+    long monotonicOffsetMillis;
     boolean isIsolated;
     boolean isAwaitingCredit;
     AdmissionLimit admissionLimit = AdmissionLimit.NONE;
@@ -156,8 +157,10 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
     }
 
     @Override
-    public CompletableFuture<Boolean> confirmSession(long sessionNumber) {
-        return CompletableFuture.completedFuture(!isIsolated && ledger.sessionId.number() <= sessionNumber);
+    public CompletableFuture<Boolean> confirmSession(long sessionNumber, LongSupplier maxNextOrdinal) {
+        return CompletableFuture.completedFuture(!isIsolated
+                && ledger.sessionId.number() <= sessionNumber
+                && ledger.receipts.size() <= maxNextOrdinal.getAsLong());
     }
 
     @Override
@@ -226,7 +229,7 @@ final class ScriptedInstance implements ClusterPort, ClusterChannel, GatewayCloc
 
     @Override
     public long getMonotonicMillis() {
-        return ledger.nowMillis;
+        return ledger.nowMillis + monotonicOffsetMillis;
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,6 +46,9 @@ final class ClientAuthorities implements X509TrustManager {
         }
 
         void checkChain(X509Certificate[] chain, String authenticationType) throws CertificateException {
+            if (issuers.getAcceptedIssuers().length == 0) {
+                throw new CertificateException("every issuer in tls_client_ca is revoked");
+            }
             issuers.checkClientTrusted(chain, authenticationType);
             for (X509Certificate certificate : chain) {
                 if (revocationLists.stream().anyMatch(list -> list.isRevoked(certificate))) {
@@ -117,19 +121,18 @@ final class ClientAuthorities implements X509TrustManager {
             if (certificateText.contains("X509 CRL")) {
                 throw new CertificateException("a revocation list is incomplete");
             }
-            // A caller need not send an issuer that the file has.
-            List<? extends Certificate> certificates =
-                    parser.generateCertificates(ServerCertificate.openText(certificateText)).stream()
-                            .filter(certificate ->
-                                    revocationLists.stream().noneMatch(list -> list.isRevoked(certificate)))
-                            .toList();
+            Collection<? extends Certificate> certificates =
+                    parser.generateCertificates(ServerCertificate.openText(certificateText));
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file has none");
             }
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
             for (Certificate certificate : certificates) {
-                store.setCertificateEntry(Integer.toString(store.size()), certificate);
+                // A caller need not send an issuer that the file has.
+                if (revocationLists.stream().noneMatch(list -> list.isRevoked(certificate))) {
+                    store.setCertificateEntry(Integer.toString(store.size()), certificate);
+                }
             }
             TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
             factory.init(store);

@@ -1,5 +1,6 @@
 package org.nauset.http.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -38,18 +39,40 @@ class ClientAuthoritiesTest {
             authorities.reloadFile(Instant.EPOCH);
         }
         authorities.checkClientTrusted(chain, "EC");
-        Date date = Date.from(Instant.EPOCH);
-        X509v2CRLBuilder list = new JcaX509v2CRLBuilder(chain[0], date);
-        for (int offset = 0; offset < 50_000; offset++) {
-            list.addCRLEntry(chain[0].getSerialNumber().add(BigInteger.valueOf(offset)), date, 0);
-        }
-        var signer = new JcaContentSignerBuilder("SHA256withECDSA")
-                .build(KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
 
-        appendPem(file, "X509 CRL", list.build(signer).getEncoded());
+        appendRevocationList(file, chain[0], 50_000);
         authorities.reloadFile(Instant.EPOCH);
 
         assertThatThrownBy(() -> authorities.checkClientTrusted(chain, "EC")).isInstanceOf(CertificateException.class);
+    }
+
+    @Test
+    void revocationOfTheOnlyIssuerExcludesEveryCaller() throws Exception {
+        X509Certificate[] chain = {generateCertificate(0)};
+        Path file = directory.resolve("ca.pem");
+        appendPem(file, "CERTIFICATE", chain[0].getEncoded());
+        ClientAuthorities authorities = new ClientAuthorities(file, Instant.EPOCH);
+        authorities.checkClientTrusted(chain, "EC");
+
+        appendRevocationList(file, chain[0], 1);
+        authorities.reloadFile(Instant.EPOCH);
+
+        assertThatThrownBy(() -> authorities.checkClientTrusted(chain, "EC"))
+                .isInstanceOf(CertificateException.class)
+                .hasMessageContaining("revoked");
+        assertThat(authorities.getAcceptedIssuers()).isEmpty();
+    }
+
+    /** Revokes certificate, and the serial numbers after it. */
+    private static void appendRevocationList(Path file, X509Certificate certificate, int entryCount) throws Exception {
+        Date date = Date.from(Instant.EPOCH);
+        X509v2CRLBuilder list = new JcaX509v2CRLBuilder(certificate, date);
+        for (int offset = 0; offset < entryCount; offset++) {
+            list.addCRLEntry(certificate.getSerialNumber().add(BigInteger.valueOf(offset)), date, 0);
+        }
+        var signer = new JcaContentSignerBuilder("SHA256withECDSA")
+                .build(KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
+        appendPem(file, "X509 CRL", list.build(signer).getEncoded());
     }
 
     private static X509Certificate generateCertificate(int index) {

@@ -45,3 +45,16 @@ Restarting a majority of the validators ends that at once. A validator logs a wa
 **Cost.** If a majority's clocks stay X behind for longer than X, block time confirms them, and their correction is followed gradually too.
 
 **Test.** `correctedErrorsAtEarlierStartsDoNotRaiseTheLimitOfAStep` failed without the fix.
+
+## Later: a restart while block time was ahead removed the limit
+
+**Found by** an independent test, by reading. After a wrong step had put block time 90 s ahead, restarted validators with correct clocks followed the next step by the whole year.
+
+**Cause.** "A clock that starts over 60 s below block time is provably wrong" was wrong: block time may be.
+
+**Fix.** Such a clock may pass block time by as much as it started below it, less those 60 s. A clock that has lost its date keeps an allowance of years, and a correct one has seconds. Allowing only 60 s above block time was rejected, because
+receipts would then be dated early after every longer outage that has reset the clocks.
+
+**Cost.** If most clocks start D below block time after an outage that was longer than D, the rest of their correction is followed gradually. Each restart with a further wrong step can double block time's lead.
+
+**Test.** `BlockTimeTest.restartWhileBlockTimeIsAheadKeepsALimitOnTheNextStep` failed without the fix.

@@ -24,9 +24,11 @@ final class ClockStepLimiter {
     /** Returns the clock of a unit that is created at uptimeMillis, when the wall clock shows clockMillis. */
     long limitClock(long uptimeMillis, long clockMillis, long blockMillis) {
         if (!hasSample) {
-            limitMillis = clockMillis + MAX_STEP_MILLIS;
-            // A clock that starts far below block time tells nothing about the duration of the outage.
-            hasSample = limitMillis >= blockMillis;
+            // A clock that starts far below block time is wrong, or block time is. So it may pass block time by as
+            // much.
+            long lagMillis = Math.max(0, blockMillis - clockMillis - MAX_STEP_MILLIS);
+            limitMillis = LongMath.saturatedAdd(clockMillis + MAX_STEP_MILLIS + lagMillis, lagMillis);
+            hasSample = true;
         } else {
             long elapsedMillis = Math.max(0, uptimeMillis - previousUptimeMillis);
             long targetMillis = Math.min(clockMillis, previousClockMillis + elapsedMillis) + MAX_STEP_MILLIS;

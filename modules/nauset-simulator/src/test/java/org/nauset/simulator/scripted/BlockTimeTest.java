@@ -248,6 +248,21 @@ class BlockTimeTest {
         assertThat(waitForReceiptMillis() - getTrueMillis()).isBetween(60_000L, 65_000L);
     }
 
+    @Test
+    void restartWhileBlockTimeIsAheadKeepsALimitOnTheNextStep() {
+        startCluster(4);
+        setAllWallOffsets(YEAR_MILLIS);
+        cluster.runFor(30_000);
+        setAllWallOffsets(0);
+        restartAfterAnOutage(1000);
+        setAllWallOffsets(YEAR_MILLIS);
+        cluster.runFor(2000);
+
+        submitInstruction();
+
+        assertThat(waitForReceiptMillis() - getTrueMillis()).isBetween(60_000L, 150_000L);
+    }
+
     /** To the validators, this is the correction of clocks that were behind since their start. */
     @Test
     void blockTimeReachesALastingStepOfAllClocks() {

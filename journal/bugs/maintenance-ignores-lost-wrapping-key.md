@@ -11,3 +11,13 @@
 **Test:** `ValidatorSecretsTest.findsASecretThatOnlyTheRunningProcessCanStillRead` covers the check, but not its endpoint.
 
 **Cost:** A few HSM calls per request. `nauset status` does not include this check.
+
+## Later: a slow HSM hid the loss
+
+**Found by** an independent test, by reading. A check of over 1 s counted as a success, and the next request discarded its result and started another.
+
+**Fix.** `SecretCheck` answers a request whose check is late with the last result of the past minute, and otherwise with 503 and that cause.
+
+**Cost.** With a slow or hung HSM, the first request gets 503. A hung call ends after 10 s, and then is no obstacle. A poller with a period above a minute never gets 200 from a slow HSM.
+
+**Test.** `SecretCheckTest`, whose two cases fail if a late check counts as a success.

@@ -1,8 +1,6 @@
 package org.nauset.validator.runtime;
 
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.port.MaintenanceStatus;
@@ -19,11 +17,10 @@ final class HealthChecks {
     private static final Duration MAX_REPORTED_STATUS_AGE = Duration.ofMillis(MaintenanceStatus.MAX_AGE_MILLIS);
 
     /** A hung HSM must not delay the other probes for long. */
-    private static final long SECRET_CHECK_TIMEOUT_MILLIS = 1000;
+    private static final Duration SECRET_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
     private final Termination termination;
-    private final Function<Epoch, @Nullable String> lostSecretFinder;
-    private CompletableFuture<@Nullable String> secretCheck = CompletableFuture.completedFuture(null);
+    private final SecretCheck secretCheck;
     private volatile @Nullable StatusPublisher publisher;
 
     HealthChecks(Termination termination) {
@@ -32,7 +29,8 @@ final class HealthChecks {
 
     /** @param lostSecretFinder returns why the validator could not start again in an epoch, or null. It may block. */
     HealthChecks(Termination termination, Function<Epoch, @Nullable String> lostSecretFinder) {
-        this.lostSecretFinder = lostSecretFinder;
+        secretCheck =
+                new SecretCheck(lostSecretFinder, Thread::startVirtualThread, SECRET_CHECK_TIMEOUT, System::nanoTime);
         this.termination = termination;
     }
 
@@ -68,18 +66,10 @@ final class HealthChecks {
         };
     }
 
-    private synchronized @Nullable String addLostSecret(ServiceStatus status, @Nullable String obstacle) {
-        if (obstacle != null) {
-            return obstacle;
-        }
-        if (secretCheck.isDone()) {
-            secretCheck = CompletableFuture.<@Nullable String>supplyAsync(
-                    () -> lostSecretFinder.apply(status.epoch().epoch()), Thread::startVirtualThread);
-        }
-        return secretCheck
-                .copy()
-                .completeOnTimeout(null, SECRET_CHECK_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
+    private @Nullable String addLostSecret(ServiceStatus status, @Nullable String obstacle) {
+        return obstacle != null
+                ? obstacle
+                : secretCheck.findObstacle(status.epoch().epoch());
     }
 
     private Health checkLiveness(Duration maxStatusAge) {

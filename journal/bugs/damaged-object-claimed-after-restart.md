@@ -18,3 +18,11 @@ first objects could be lost again. So that delay is now among the limits. A dire
 **Correction.** That test also failed with the first fix: `FileListing.listSubdirectory` dropped the marks, so no start saw them. It now lists them, and the test passes.
 
 **The first commit did not work,** and was pushed with this test failing: a compilation error had ended the test run, which its author (a model) overlooked. The directory's listing omitted the marks. `9b8d4a68` corrects that.
+
+## Later: a full volume lost the mark
+
+**Found by** an independent test, by reading. A failed write of the mark was never repeated, so the next process claimed the object again.
+
+**Fix.** Each step of the transfers ends by writing the missing marks. A restart while the volume is still full forgets the damage until the scrub returns to that object.
+
+**Test.** `ObjectFailureTest.claimsNoObjectThatWasDamagedBesideAFullVolumeAfterARestart` failed without the fix.

@@ -12,3 +12,9 @@ Uploading it after 10 s, when it is published, was rejected: nothing deletes obj
 **Cost.** Two objects per pause of over 5 minutes. An archive that is rebuilt from the bucket does not get the mark back, so its audit reports the rest of that file as missing (by reading).
 
 **Test.** `ObjectFailureTest.uploadsTheLastBlocksOfAChainThatHasEnded` failed without the fix.
+
+## Later: a rebuilt archive gets the mark back
+
+**Fix.** The probe lists the bucket's end marks anyway. Before a partial object that ends at one is restored, the mark is written, unless the archive has later blocks. A new mark now deletes only lower ones, because two threads write them.
+
+**Test.** `rebuiltArchiveOfAChainThatHasEndedExpectsNoLaterBlock` was an expected failure.

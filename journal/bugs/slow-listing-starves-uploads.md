@@ -18,3 +18,11 @@
 **Test.** `ObjectFailureTest.transfersContinueDuringASlowListing` failed without the fix, with 11 waiting files.
 
 **Correction.** That test also failed with the fix, because its chain stopped inside a file, which [counts as lag](removed-member-archive-incomplete.md). Its chain now stops at a file's end, and it still fails with 11 files if the listing runs inline.
+
+## Later: a listing that did not end went unnoticed
+
+**Found by** an independent test, by reading. On its own thread it no longer counted as a stall, so the validator kept claiming objects whose deletion no listing would show, and reported nothing.
+
+**Fix.** After 5 minutes, the listing is the store's problem, and no released block is claimed until it ends. Transfers continue.
+
+**Test.** `ObjectFailureTest.claimsNoReleasedBlockWhileAListingDoesNotEnd` failed without the fix.

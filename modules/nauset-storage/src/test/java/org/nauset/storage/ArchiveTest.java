@@ -3,6 +3,10 @@ package org.nauset.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,7 +36,9 @@ import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.RecordType;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.history.ArchiveImport;
+import org.nauset.storage.index.BlockIndex;
 import org.nauset.storage.log.BlockRecords;
+import org.slf4j.LoggerFactory;
 
 class ArchiveTest extends StoreTestBase {
     private static final String THIRD_FILE = "00000000/000000000002.blocks";
@@ -591,6 +597,32 @@ class ArchiveTest extends StoreTestBase {
 
         assertThat(fixture.getArchive().readBlock(25)).isNotNull();
         assertThat(archiveImport.countUnindexedFiles()).isZero();
+    }
+
+    @Test
+    void readOfAFileThatAnImportHasReplacedLogsNoDamage() throws IOException {
+        openStore(initializeArchive(1));
+        fixture.runRounds(1, 200);
+        TestDisk copy = archiveDisk;
+        archiveDisk = createDisk("new-archive");
+        StoreSettings settings = initializeArchive(1).withArchiveFirstHeight(195);
+        openStore(settings);
+        fixture.runRounds(201, 400);
+        new ArchiveImport(settings, LogReader.open(TestStore.SETTINGS, List.of(copy)), _ -> true).importFile(19);
+        Logger logger = (Logger) LoggerFactory.getLogger(BlockIndex.class);
+        ListAppender<ILoggingEvent> events = new ListAppender<>();
+        events.start();
+        logger.addAppender(events);
+        logger.setLevel(Level.INFO);
+
+        try {
+            fixture.assertStored(197, 197);
+        } finally {
+            logger.setLevel(null);
+            logger.detachAppender(events);
+        }
+
+        assertThat(events.list).extracting(ILoggingEvent::getLevel).containsExactly(Level.INFO);
     }
 
     private void assertArchiveCatchesUp() {

@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.storage.MemoryObjectStore.Fault;
 import org.nauset.storage.file.FileKind;
@@ -101,6 +100,42 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         assertRebuilt(originals);
         assertThat(archiveDisk.directory.resolve("00000000/000000000005.damaged"))
                 .doesNotExist();
+    }
+
+    @Test
+    void claimsNoObjectThatWasDamagedBesideAFullVolumeAfterARestart() {
+        releaseHistory();
+        archiveDisk.freeBytes = 0;
+        objectStore.objects.compute(
+                objectStore.findKey(5, ".blocks"), (_, content) -> Arrays.copyOf(content, content.length / 2));
+        fixture.advanceTime(SCRUB_MILLIS);
+        assertThat(fixture.getArchive().getStoredHeights().contains(55)).isFalse();
+        archiveDisk.freeBytes = Long.MAX_VALUE;
+        fixture.advanceTime(PROBE_MILLIS);
+
+        fixture.restartStore();
+
+        for (int stepCount = 0; stepCount < 20; stepCount++) {
+            fixture.advanceTime(100);
+            assertThat(fixture.getArchive().getStoredHeights().contains(55)).isFalse();
+        }
+    }
+
+    @Test
+    void claimsNoReleasedBlockWhileAListingDoesNotEnd() {
+        releaseHistory();
+        heldListings = new ArrayList<>();
+
+        fixture.advanceTime(320_000);
+        assertThat(fixture.getArchive().getStoredHeights().contains(55)).isFalse();
+        assertThat(getObjectStatus().problem()).contains("listing of subdirectory=0");
+
+        List<Runnable> listings = heldListings;
+        heldListings = null;
+        listings.forEach(Runnable::run);
+        fixture.advanceTime(200);
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 305));
+        assertThat(getObjectStatus().problem()).isNull();
     }
 
     @Test
@@ -452,7 +487,6 @@ class ObjectFailureTest extends ObjectStorageTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void rebuiltArchiveOfAChainThatHasEndedExpectsNoLaterBlock() {
         openStore(initializeObjects(1));
         fixture.runRounds(1, 25);
@@ -466,7 +500,18 @@ class ObjectFailureTest extends ObjectStorageTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
+    void findsAPositionInABucketWithoutReadingEveryTable() {
+        releaseHistory();
+        LogReader reader = openReader();
+        long position = fixture.ledger.getBlock(15).getHeader().getEndPosition() - 1;
+        objectStore.readCount = 0;
+
+        assertThat(reader.findBlock(position).getHeader().getEndPosition()).isEqualTo(position + 1);
+
+        assertThat(objectStore.readCount).as("reads for 30 files").isLessThan(30);
+    }
+
+    @Test
     void findsTheEndOfABucketWithoutReadingEveryTable() {
         releaseHistory();
         LogReader reader = openReader();

@@ -151,7 +151,7 @@ final class BlockFiles implements Closeable {
     void writeEndMark(long height) throws IOException {
         LongRanges earlierHeights = FileListing.listRoot(files.getDisk()).getNumbers(FileKind.END_MARK);
         files.publishFile(files.createBuilder(FileKind.END_MARK, height));
-        for (long earlierHeight : earlierHeights.subtract(LongRanges.of(height))) {
+        for (long earlierHeight : earlierHeights.subtract(LongRanges.from(height))) {
             files.deleteFile(FileKind.END_MARK, earlierHeight);
         }
     }

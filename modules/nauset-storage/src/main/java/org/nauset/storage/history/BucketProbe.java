@@ -8,6 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.collection.LongRanges;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.StoreFiles;
@@ -24,7 +25,10 @@ import org.nauset.storage.object.PartialObject;
 final class BucketProbe {
     private static final long INTERVAL_MILLIS = 10_000;
 
-    private record Listing(long subdirectory, Future<List<String>> fileNames) {}
+    /** A full subdirectory has about 20 pages, so this allows 15 s for each. */
+    private static final long LISTING_TIMEOUT_MILLIS = 300_000;
+
+    private record Listing(long subdirectory, Future<List<String>> fileNames, long startMillis) {}
 
     private final HistoryContext context;
     private final ObjectStore store;
@@ -35,12 +39,13 @@ final class BucketProbe {
     private final ObjectNames names;
 
     private LongRanges subdirectories = LongRanges.EMPTY;
+    private LongRanges endHeights = LongRanges.EMPTY;
     private LongRanges listedSubdirectories = LongRanges.EMPTY;
     private LongRanges dueSubdirectories = LongRanges.EMPTY;
     private LongRanges failedSubdirectories = LongRanges.EMPTY;
     private LongRanges failedNumbers = LongRanges.EMPTY;
     private long relistedSubdirectory = LongRanges.NONE;
-    private @Nullable Listing runningListing;
+    private volatile @Nullable Listing runningListing;
     private long probeMillis = Long.MIN_VALUE;
     private boolean isRelistingDue;
     private boolean hasReadOutage;
@@ -67,7 +72,17 @@ final class BucketProbe {
     @Nullable
     String findProblem() {
         IOException outage = breaker.getOutage();
+        Listing listing = findOverdueListing();
+        if (outage == null && listing != null) {
+            return "the listing of subdirectory=" + listing.subdirectory() + " has not ended within timeoutMillis="
+                    + LISTING_TIMEOUT_MILLIS;
+        }
         return outage != null ? outage.getMessage() : listingFailure;
+    }
+
+    /** The heights of the bucket's end marks. */
+    LongRanges getEndHeights() {
+        return endHeights;
     }
 
     /** The files of which it is unknown whether they have an object. */
@@ -122,7 +137,9 @@ final class BucketProbe {
         hasReadOutage = false;
         LongRanges previousSubdirectories = subdirectories;
         try {
-            subdirectories = FileListing.parseNames(names.listRoot(store)).subdirectories();
+            FileListing root = FileListing.parseNames(names.listFiles(store, Disk.ROOT));
+            subdirectories = root.subdirectories();
+            endHeights = root.getNumbers(FileKind.END_MARK);
         } catch (IOException exception) {
             breaker.setOutage(exception);
             throw exception;
@@ -146,9 +163,14 @@ final class BucketProbe {
                         formatKey(FileKind.BLOCKS, numbers.getFirst()));
     }
 
-    /** True if the latest probe had an object to read, and the store answered. Thread-safe. */
+    /** True if the latest probe had an object to read, the store answered, and no listing is overdue. Thread-safe. */
     boolean hasVerifiedReads() {
-        return hasVerifiedReads && breaker.getOutage() == null;
+        return hasVerifiedReads && breaker.getOutage() == null && findOverdueListing() == null;
+    }
+
+    private @Nullable Listing findOverdueListing() {
+        Listing listing = runningListing;
+        return listing != null && context.nowMillis - listing.startMillis() > LISTING_TIMEOUT_MILLIS ? listing : null;
     }
 
     /** A store may list its objects although it has lost their content. Returns null if it answers for any of three. */
@@ -185,7 +207,7 @@ final class BucketProbe {
         FutureTask<List<String>> task =
                 new FutureTask<>(() -> names.listFiles(store, FileListing.formatSubdirectory(subdirectory)));
         listingExecutor.execute(task);
-        runningListing = new Listing(subdirectory, task);
+        runningListing = new Listing(subdirectory, task, context.nowMillis);
     }
 
     private void finishListing(Listing listing) throws IOException {

@@ -211,6 +211,8 @@ final class ObjectArchiver {
             hasWork = hasWork || scrubber.scrubNextObject(source.files());
         }
         logProblem(findProblem(source));
+        // After the transfers, because they free the space that a mark needs.
+        inventory.writeMarks();
         return hasWork;
     }
 
@@ -342,6 +344,14 @@ final class ObjectArchiver {
         }
     }
 
+    /** Precedes the restoration of the file that ends at height, which is not repeated after a crash. */
+    private void restoreEndMark(long height, BlockFiles files) throws IOException {
+        if (probe.getEndHeights().contains(height)
+                && height > files.getIndex().getCoverage().heights().getLast()) {
+            files.writeEndMark(height);
+        }
+    }
+
     /** Tries every object that has a lacking block, because any of them may be damaged. */
     private void restoreFile(long number, BlockFiles files) throws IOException {
         LongRanges fileHeights = files.getFileHeights(LongRanges.of(number));
@@ -357,6 +367,7 @@ final class ObjectArchiver {
                 if (!files.getIndexedHeights(number)
                         .subtract(inventory.getLostHeights())
                         .containsAll(heights)) {
+                    restoreEndMark(heights.getLast(), files);
                     transfers.restoreBlocks(heights, files);
                     inventory.refreshFile(number);
                     inventory.markIntact(heights);

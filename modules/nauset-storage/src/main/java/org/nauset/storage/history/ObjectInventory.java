@@ -35,6 +35,9 @@ final class ObjectInventory {
     /** The damaged files that have a mark in the directory. No listing clears their damage. */
     private LongRanges markedNumbers = LongRanges.EMPTY;
 
+    /** The files among markedNumbers whose mark is not durable yet, as on a full volume. */
+    private LongRanges unwrittenMarks = LongRanges.EMPTY;
+
     /** The files that were uploaded or read since the running listing began, which may omit them. */
     private LongRanges recentNumbers = LongRanges.EMPTY;
 
@@ -109,7 +112,7 @@ final class ObjectInventory {
      */
     synchronized void loadDirectory(boolean expectsRecords) throws IOException {
         releasedNumbers = LongRanges.EMPTY;
-        markedNumbers = LongRanges.EMPTY;
+        markedNumbers = unwrittenMarks;
         hasReleaseRecords = false;
         int listedCount = 0;
         for (long subdirectory : FileListing.listRoot(localFiles.getDisk()).subdirectories()) {
@@ -197,6 +200,7 @@ final class ObjectInventory {
         if (markedNumbers.contains(object.number())) {
             localFiles.deleteFileDurably(FileKind.DAMAGE_MARK, object.number());
             markedNumbers = markedNumbers.subtract(LongRanges.of(object.number()));
+            unwrittenMarks = unwrittenMarks.subtract(LongRanges.of(object.number()));
         }
         damagedNumbers = damagedNumbers.subtract(LongRanges.of(object.number()));
     }
@@ -204,8 +208,17 @@ final class ObjectInventory {
     /** The bucket still lists the object, so only the mark keeps a later process from claiming its blocks. */
     synchronized void markDamaged(long number) throws IOException {
         damagedNumbers = damagedNumbers.unite(LongRanges.of(number));
-        localFiles.publishFile(localFiles.createBuilder(FileKind.DAMAGE_MARK, number));
         markedNumbers = markedNumbers.unite(LongRanges.of(number));
+        unwrittenMarks = unwrittenMarks.unite(LongRanges.of(number));
+        writeMarks();
+    }
+
+    /** Writes the marks that are not durable yet. */
+    synchronized void writeMarks() throws IOException {
+        for (long number : unwrittenMarks) {
+            localFiles.publishFile(localFiles.createBuilder(FileKind.DAMAGE_MARK, number));
+            unwrittenMarks = unwrittenMarks.subtract(LongRanges.of(number));
+        }
     }
 
     static LongRanges expandSubdirectories(LongRanges subdirectories) {

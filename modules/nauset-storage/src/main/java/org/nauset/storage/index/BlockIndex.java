@@ -232,10 +232,21 @@ public final class BlockIndex implements BlockSource {
                 if (damage.getKind() == FileKind.SUMMARY) {
                     reloadCoverage(coverage.fileNumbers());
                 } else {
-                    indexFile(damage.getNumber(), BlockRecords::readVerifiedContent);
-                    LOGGER.warn("Rebuilt an index in directory={}, because {}", files.getDisk(), damage.getMessage());
+                    repairIndex(damage);
                 }
             }
+        }
+    }
+
+    /** An import replaces a file by one with further blocks, which the old index makes look damaged. */
+    private void repairIndex(DamageException damage) throws IOException {
+        LongRanges previousHeights = coverage.heights();
+        indexFile(damage.getNumber(), BlockRecords::readVerifiedContent);
+        LongRanges addedHeights = coverage.heights().subtract(previousHeights);
+        if (!addedHeights.isEmpty() && coverage.heights().containsAll(previousHeights)) {
+            LOGGER.info("A replaced file in directory={} has added heights={}", files.getDisk(), addedHeights);
+        } else {
+            LOGGER.warn("Rebuilt an index in directory={}, because {}", files.getDisk(), damage.getMessage());
         }
     }
 

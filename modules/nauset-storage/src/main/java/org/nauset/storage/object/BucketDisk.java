@@ -63,6 +63,11 @@ public final class BucketDisk extends ForwardingDisk {
         return findSuffix(name) != null;
     }
 
+    /** True if the block file has a complete object, which only a file with all of its heights gets. */
+    public boolean hasCompleteObject(String name) throws IOException {
+        return "".equals(findSuffix(name));
+    }
+
     @Override
     public DiskFile openForReading(String name) throws IOException {
         String suffix = findSuffix(name);

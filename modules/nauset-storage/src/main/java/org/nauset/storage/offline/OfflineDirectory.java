@@ -33,6 +33,7 @@ import org.nauset.storage.log.BlockRow;
 import org.nauset.storage.log.FileScan;
 import org.nauset.storage.log.FileTable;
 import org.nauset.storage.log.LogCursor;
+import org.nauset.storage.object.BucketDisk;
 import org.nauset.storage.object.ObjectDamageException;
 
 /**
@@ -156,10 +157,12 @@ public final class OfflineDirectory {
 
     /** The block that holds position, or null. */
     public @Nullable CertifiedBlock findBlock(long position) throws IOException {
-        long likelyNumber = LongRanges.NONE;
+        long likelyNumber = getDisk() instanceof BucketDisk ? bisectFiles(position) : LongRanges.NONE;
         try {
-            likelyNumber =
-                    tree.findFile(numbers, coverage -> coverage.positions().contains(position));
+            if (likelyNumber == LongRanges.NONE) {
+                likelyNumber =
+                        tree.findFile(numbers, coverage -> coverage.positions().contains(position));
+            }
         } catch (DamageException unusableIndex) {
             // Every file is searched.
         }
@@ -185,6 +188,27 @@ public final class OfflineDirectory {
             position = findPositionInFile(remaining.next(), key);
         }
         return position;
+    }
+
+    /** A bucket has no summaries. Returns NONE also if a table on the way is unreadable, which proves nothing about the other files. */
+    private long bisectFiles(long position) {
+        LongRanges candidates = numbers;
+        try {
+            while (!candidates.isEmpty()) {
+                long number = candidates.findNext((candidates.getFirst() + candidates.getLast()) / 2);
+                FileTable table = loadTable(number);
+                if (table.findRow(row -> row.hasPosition(position)) != null) {
+                    return number;
+                }
+                boolean isEarlier = table.findRow(row -> row.firstPosition() > position) != null;
+                candidates = isEarlier
+                        ? candidates.subtract(LongRanges.from(number))
+                        : candidates.intersect(LongRanges.from(number + 1));
+            }
+        } catch (IOException unreadableTable) {
+            // Every index is searched.
+        }
+        return LongRanges.NONE;
     }
 
     /**
@@ -260,6 +284,10 @@ public final class OfflineDirectory {
     }
 
     private LongRanges readFileHeights(long number) throws IOException {
+        if (getDisk() instanceof BucketDisk bucket
+                && bucket.hasCompleteObject(files.formatPath(FileKind.BLOCKS, number))) {
+            return files.getFileHeights(number);
+        }
         try {
             FileTable table = loadTable(number);
             return fileBlockCount > 0 && table.hasDamage()

@@ -254,16 +254,18 @@ public final class EpochSecrets {
      */
     public void eraseEarlierEpochs(Epoch epoch, int memberIndex, IntToLongFunction finalCounters) {
         SharePair current = findShares(epoch, memberIndex);
+        boolean isMember = epoch.committee().findRecipient(memberIndex) != null;
+        boolean lacksShares = isMember && current == null;
+        // A damaged file may have held the current shares, whose backups need its wrapping key.
         eraseItems(item -> item.epoch <= epoch.getNumber()
-                && readShares(item).filter(shares -> shares.equals(current)).isEmpty());
+                && readShares(item).map(shares -> !shares.equals(current)).orElse(!(lacksShares && item.holdsShares)));
         store.eraseGenesisShares(epoch);
-        // The files of some wrapping keys may be lost. A later key, or any key while the current shares are missing
-        // here,
+        // The files of some wrapping keys may be lost. A later key, or any key while the current shares are missing,
         // may wrap the current shares in a backup or at a standby.
-        long sharesEpoch = epoch.committee().findRecipient(memberIndex) == null
+        long sharesEpoch = !isMember
                 ? epoch.getNumber()
                 : listItems().stream()
-                        .filter(item -> item.holdsShares && item.epoch <= epoch.getNumber())
+                        .filter(item -> !lacksShares && item.holdsShares && item.epoch <= epoch.getNumber())
                         .mapToLong(AttemptItem::epoch)
                         .min()
                         .orElse(0);

@@ -84,6 +84,25 @@ class ValidatorSecretsTest {
     }
 
     @Test
+    void keepsTheWrappingKeyOfADamagedFileWhileTheCurrentSharesAreMissing() throws IOException {
+        String name = "epoch-1-attempt-3-shares";
+        ValidatorCredentials credentials = moveIntoHsm();
+        credentials.secretStore().writeSecret(name, encodeNewShares());
+        credentials.secretStore().writeSecret("epoch-1-attempt-1-shares", Bytes.EMPTY);
+        credentials.wrapper().wrapSecret("epoch-1-attempt-2-shares", "lost", SEED);
+        Path file = directory.resolve("keys/epochs").resolve(name);
+        byte[] backup = Files.readAllBytes(file);
+        Files.write(file, new byte[backup.length]);
+
+        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(1, createNewKeys()), 1, _ -> 3);
+
+        assertThat(listKeyNames(credentials.wrapper())).contains(name, "epoch-1-attempt-2-shares");
+        Files.write(file, backup);
+        createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(1, createNewKeys()), 1, _ -> 3);
+        assertThat(listKeyNames(credentials.wrapper())).containsExactly(name);
+    }
+
+    @Test
     void startsWithoutTheWrappingKeyOnlyOfAnObsoleteSecret() throws IOException {
         ValidatorCredentials credentials = moveIntoHsm();
         // The proposal with counter=2 starts attempt 3.

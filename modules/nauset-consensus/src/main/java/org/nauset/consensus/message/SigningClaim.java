@@ -2,9 +2,9 @@ package org.nauset.consensus.message;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.crypto.ClusterContext;
 import org.nauset.protocol.crypto.Ed25519Keys;
 import org.nauset.protocol.crypto.SigningKey;
-import org.nauset.protocol.crypto.VerifyingKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
@@ -16,20 +16,19 @@ import org.nauset.protocol.encoding.SigningContext;
  * peer can invent one.
  *
  * @param isFinal false while the process waits for another one; true once it may sign. The position in a message encodes it
+ * @param epoch that of a final claim, which outlasts it. The signing context of any other claim names its epoch, and this is 0
  * @param rank orders the claims of one round; it is random, so it also identifies the process
  */
-public record SigningClaim(boolean isFinal, int creator, long round, long rank, Bytes signature) {
-    private static final Comparator<SigningClaim> ORDER =
-            Comparator.comparingLong(SigningClaim::round).thenComparingLong(SigningClaim::rank);
+public record SigningClaim(boolean isFinal, int epoch, int creator, long round, long rank, Bytes signature) {
+    private static final Comparator<SigningClaim> ORDER = Comparator.comparingInt(SigningClaim::epoch)
+            .thenComparingLong(SigningClaim::round)
+            .thenComparingLong(SigningClaim::rank);
 
+    /** @param context the cluster's for a final claim, and otherwise the epoch's */
     public static SigningClaim sign(
-            SigningContext context, SigningKey key, boolean isFinal, int creator, long round, long rank) {
-        return new SigningClaim(
-                isFinal,
-                creator,
-                round,
-                rank,
-                Bytes.wrap(key.sign(createMessage(context, isFinal, creator, round, rank))));
+            SigningContext context, SigningKey key, boolean isFinal, int epoch, int creator, long round, long rank) {
+        byte[] message = new SigningClaim(isFinal, epoch, creator, round, rank, Bytes.EMPTY).createMessage(context);
+        return new SigningClaim(isFinal, epoch, creator, round, rank, Bytes.wrap(key.sign(message)));
     }
 
     public static SigningClaim read(ByteReader reader) {
@@ -43,6 +42,7 @@ public record SigningClaim(boolean isFinal, int creator, long round, long rank, 
     private static SigningClaim read(ByteReader reader, boolean isFinal) {
         return new SigningClaim(
                 isFinal,
+                isFinal ? reader.readCount("epoch", Integer.MAX_VALUE) : 0,
                 reader.readUnsignedShort(),
                 reader.readCounter("round"),
                 reader.readCounter("rank"),
@@ -50,24 +50,35 @@ public record SigningClaim(boolean isFinal, int creator, long round, long rank, 
     }
 
     public void write(ByteWriter writer) {
-        writer.writeUnsignedShort(creator).writeLong(round).writeLong(rank).writeFixedBytes(signature);
+        writeBody(writer).writeFixedBytes(signature);
     }
 
     public boolean isAbove(@Nullable SigningClaim other) {
         return other == null || ORDER.compare(this, other) > 0;
     }
 
-    boolean verifySignature(SigningContext context, VerifyingKey key) {
-        return key.verify(createMessage(context, isFinal, creator, round, rank), signature.toByteArray());
+    /** True if it is of no later epoch than cluster's, and signed by the key that creator has there. */
+    public boolean isValidIn(ClusterContext cluster) {
+        return epoch <= cluster.getEpoch().getNumber()
+                && cluster.getValidatorKeys()
+                        .get(creator)
+                        .verify(createMessage(selectContext(cluster, isFinal)), signature.toByteArray());
     }
 
-    private static byte[] createMessage(SigningContext context, boolean isFinal, int creator, long round, long rank) {
+    public static SigningContext selectContext(ClusterContext cluster, boolean isFinal) {
+        return isFinal ? cluster.getSigningContext() : cluster.getEpochSigningContext();
+    }
+
+    private ByteWriter writeBody(ByteWriter writer) {
+        if (isFinal) {
+            writer.writeInt(epoch);
+        }
+        return writer.writeUnsignedShort(creator).writeLong(round).writeLong(rank);
+    }
+
+    private byte[] createMessage(SigningContext context) {
         return context.createMessage(
                 isFinal ? Domain.FINAL_SIGNING_CLAIM : Domain.SIGNING_CLAIM,
-                new ByteWriter()
-                        .writeUnsignedShort(creator)
-                        .writeLong(round)
-                        .writeLong(rank)
-                        .toBytes());
+                writeBody(new ByteWriter()).toBytes());
     }
 }

@@ -7,9 +7,12 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Each epoch has its own safety records, except for the signing record. Stored keys have the prefix "epoch-N/" unless N is 0. */
+/** Each epoch has its own safety records, whose stored keys have the prefix "epoch-N/" unless N is 0. The signing record and those with PERSISTENT_PREFIX belong to all epochs. */
 public final class SafetyRecordKeys {
     public static final String SIGNING_KEY = "signing";
+
+    /** Release 0.4.0 deletes such a record unless it is in epoch 0. */
+    public static final String PERSISTENT_PREFIX = "persistent/";
 
     public static final String FORK_PROOF_PREFIX = "fork/";
     private static final Pattern STORED_KEY = Pattern.compile("(?:epoch-(\\d+)/)?(.*)", Pattern.DOTALL);
@@ -25,15 +28,15 @@ public final class SafetyRecordKeys {
     private SafetyRecordKeys() {}
 
     public static String createStoredKey(int epoch, String key) {
-        return epoch == 0 || key.equals(SIGNING_KEY) ? key : "epoch-" + epoch + "/" + key;
+        return epoch == 0 || isPersistent(key) ? key : "epoch-" + epoch + "/" + key;
     }
 
-    /** The signing record and the records of epoch, by their keys without the prefix. */
+    /** The records of all epochs and of epoch, by their keys without the prefix. */
     public static Map<String, Bytes> selectRecords(Map<String, Bytes> storedRecords, int epoch) {
         Map<String, Bytes> records = new TreeMap<>();
         storedRecords.forEach((storedKey, value) -> {
             ParsedKey key = ParsedKey.parseKey(storedKey);
-            if (key.epoch() == epoch || storedKey.equals(SIGNING_KEY)) {
+            if (key.epoch() == epoch || isPersistent(storedKey)) {
                 records.put(key.name(), value);
             }
         });
@@ -47,6 +50,10 @@ public final class SafetyRecordKeys {
     /** Fork proofs outlast their epoch, as evidence. */
     public static boolean isObsolete(String storedKey, int currentEpoch) {
         ParsedKey key = ParsedKey.parseKey(storedKey);
-        return key.epoch() < currentEpoch && !storedKey.equals(SIGNING_KEY) && !isForkProof(storedKey);
+        return key.epoch() < currentEpoch && !isPersistent(storedKey) && !isForkProof(storedKey);
+    }
+
+    private static boolean isPersistent(String key) {
+        return key.equals(SIGNING_KEY) || key.startsWith(PERSISTENT_PREFIX);
     }
 }

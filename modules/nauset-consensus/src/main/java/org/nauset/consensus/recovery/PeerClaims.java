@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.SigningClaim;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Each peer's highest claim and highest final claim in this epoch. They are durable before a request with a claim is answered. */
+/** Each peer's highest claim in this epoch, and its highest final claim of any. They are durable before a request with a claim is answered. */
 final class PeerClaims {
     private static final String RECORD_PREFIX = "peer-claims/";
+    private static final String FINAL_RECORD_PREFIX = SafetyRecordKeys.PERSISTENT_PREFIX + "peer-final-claims/";
     /** Bounds the writes that a faulty peer can cause. An honest one repeats its request. */
     private static final long MIN_WRITE_INTERVAL_MILLIS = 500;
 
@@ -42,9 +44,13 @@ final class PeerClaims {
         for (int index = 0; index < peers.length; index++) {
             Bytes encoded = records.get(RECORD_PREFIX + index);
             if (encoded != null) {
-                ByteReader reader = new ByteReader(encoded);
-                peers[index].claim = reader.readOptional(SigningClaim::read);
-                peers[index].finalClaim = reader.readOptional(SigningClaim::readFinal);
+                peers[index].claim = ByteReader.decode(encoded, SigningClaim::read);
+            }
+            Bytes encodedFinal = records.get(FINAL_RECORD_PREFIX + index);
+            if (encodedFinal != null) {
+                SigningClaim claim = ByteReader.decode(encodedFinal, SigningClaim::readFinal);
+                // A change may have given this index another key. It has then renewed the shares too.
+                peers[index].finalClaim = claim.isValidIn(context.cluster()) ? claim : null;
             }
         }
     }
@@ -72,11 +78,13 @@ final class PeerClaims {
         if (hasNewClaim) {
             peer.claim = request.claim();
             peer.claimStartMillis = peer.extensionEndMillis;
+            writeRecord(RECORD_PREFIX + index, peer.claim);
         }
         if (hasNewFinalClaim) {
             peer.finalClaim = request.finalClaim();
+            writeRecord(FINAL_RECORD_PREFIX + index, peer.finalClaim);
         }
-        storeClaims(index, retryHandler);
+        syncClaims(index, retryHandler);
         return false;
     }
 
@@ -100,14 +108,16 @@ final class PeerClaims {
         return claim != null && claim.creator() == index && claim.isAbove(highest);
     }
 
-    private void storeClaims(int index, Runnable syncHandler) {
+    private void writeRecord(String key, @Nullable SigningClaim claim) {
+        ByteWriter writer = new ByteWriter();
+        Objects.requireNonNull(claim).write(writer);
+        context.ports().store().putSafetyRecord(key, writer.toBytes());
+    }
+
+    private void syncClaims(int index, Runnable syncHandler) {
         Peer peer = peers[index];
         peer.hasUnsyncedClaim = true;
         peer.nextWriteMillis = context.getNowMillis() + MIN_WRITE_INTERVAL_MILLIS;
-        ByteWriter writer = new ByteWriter()
-                .writeOptional(peer.claim, SigningClaim::write)
-                .writeOptional(peer.finalClaim, SigningClaim::write);
-        context.ports().store().putSafetyRecord(RECORD_PREFIX + index, writer.toBytes());
         context.ports().store().requestSync(() -> {
             peer.hasUnsyncedClaim = false;
             syncHandler.run();

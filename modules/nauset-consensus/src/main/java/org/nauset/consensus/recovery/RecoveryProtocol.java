@@ -40,8 +40,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After its wait, a claimant leaves a final claim with the same peers, and only then signs. A final claim therefore stands for a
  * unit, and any other process that could sign the same round recovers (journal/bugs/returning-first-site-forks.md). Copies of one
- * intact record make no claim; {@link SigningLeases} admits one of them. Claims end with their epoch, so every validator leaves a
- * final claim, without a wait, before its first unit of a later one.
+ * intact record make no claim; {@link SigningLeases} admits one of them. Only a final claim outlasts its epoch, so that
+ * the q holders of a recovery's claim stop an earlier process in every later epoch. Every validator also leaves a final claim, without a
+ * wait, before its first unit of an epoch, because the holders may have changed.
  */
 public final class RecoveryProtocol {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryProtocol.class);
@@ -423,7 +424,8 @@ public final class RecoveryProtocol {
 
     private void checkRivalFinalClaim() {
         SigningClaim rival = finalClaims.findRivalClaim();
-        if (rival != null && signing.isAboveRecord(rival.round() + 1)) {
+        if (rival != null
+                && signing.isAboveOwnUnits(new SigningWitness.SignedRound(rival.epoch(), rival.round() + 1))) {
             LOGGER.warn(
                     "another process with this validator's keys may have signed above round={}, so this one recovers",
                     rival.round());

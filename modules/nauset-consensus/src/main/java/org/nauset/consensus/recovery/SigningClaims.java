@@ -6,12 +6,13 @@ import org.jspecify.annotations.Nullable;
 import org.nauset.consensus.context.CoreContext;
 import org.nauset.consensus.context.RemoteSignature;
 import org.nauset.consensus.message.SigningClaim;
+import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.protocol.crypto.SigningKey;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
-/** Of one kind of {@link SigningClaim} with the own keys in this epoch, the highest, and the one that this data directory has made. */
+/** Of one kind of {@link SigningClaim} with the own keys, the highest, and the one that this data directory has made. Only final claims outlast their epoch. */
 final class SigningClaims {
     private static final long MAX_RANK_INCREMENT = 1L << 40;
 
@@ -29,7 +30,7 @@ final class SigningClaims {
     SigningClaims(CoreContext context, boolean isFinal) {
         this.context = context;
         this.isFinal = isFinal;
-        recordKey = isFinal ? "final-signing-claim" : "signing-claim";
+        recordKey = isFinal ? SafetyRecordKeys.PERSISTENT_PREFIX + "final-signing-claim" : "signing-claim";
         random = context.createRandom(isFinal ? "final signing claims" : "signing claims");
         Bytes encoded = context.ports().store().getSafetyRecords().get(recordKey);
         if (encoded != null) {
@@ -68,12 +69,19 @@ final class SigningClaims {
             return minRound;
         }
         SigningClaim highest = highestClaim;
-        boolean hasRival = highest != null && highest.round() >= minRound;
+        int epoch = isFinal ? context.cluster().getEpoch().getNumber() : 0;
+        boolean hasRival = highest != null && highest.epoch() == epoch && highest.round() >= minRound;
         long round = highest != null && hasRival ? highest.round() : minRound;
         long rank = (highest != null && hasRival ? highest.rank() : 0) + random.nextLong(1, MAX_RANK_INCREMENT);
         SigningKey key = context.keys().validatorKey();
         Supplier<SigningClaim> signer = () -> SigningClaim.sign(
-                context.cluster().getEpochSigningContext(), key, isFinal, context.getOwnIndex(), round, rank);
+                SigningClaim.selectContext(context.cluster(), isFinal),
+                key,
+                isFinal,
+                epoch,
+                context.getOwnIndex(),
+                round,
+                rank);
         if (key.isRemote()) {
             unsignedClaim = new UnsignedClaim(new RemoteSignature<>(context, signer), storeHandler);
         } else {

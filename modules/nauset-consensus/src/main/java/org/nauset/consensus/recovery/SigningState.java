@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class SigningState {
     public static final String RECORD_KEY = SafetyRecordKeys.SIGNING_KEY;
 
+    /** The last round signed, or the fence, of the newest earlier epoch that had one. */
+    private static final String EARLIER_ROUND_KEY = SafetyRecordKeys.PERSISTENT_PREFIX + "earlier-signed-round";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(SigningState.class);
 
     /** The ordinal is the encoded value. */
@@ -98,12 +101,18 @@ public final class SigningState {
 
     private final ValidatorStore store;
     private Content content;
+    private SigningWitness.@Nullable SignedRound earlierRound;
     private int unsyncedFenceCount;
 
     public SigningState(ValidatorStore store) {
         this.store = store;
         Bytes encoded = store.getSafetyRecords().get(RECORD_KEY);
         content = encoded == null ? LOST_RECORD : ByteReader.decode(encoded, Content::read);
+        Bytes encodedRound = store.getSafetyRecords().get(EARLIER_ROUND_KEY);
+        if (encodedRound != null) {
+            earlierRound = ByteReader.decode(
+                    encodedRound, reader -> new SigningWitness.SignedRound(reader.readInt(), reader.readLong()));
+        }
     }
 
     /** Writes the first record of a validator that has never signed, so that it is not mistaken for a wiped one. */
@@ -171,6 +180,15 @@ public final class SigningState {
     /** Moves the record to epoch, unless it is there already. */
     public void enterEpoch(Epoch epoch, EpochChain epochs) {
         if (epoch.getNumber() > content.epoch()) {
+            if (earlierRound == null || hasRoundOfEpoch()) {
+                earlierRound = new SigningWitness.SignedRound(content.epoch(), content.round());
+                store.putSafetyRecord(
+                        EARLIER_ROUND_KEY,
+                        new ByteWriter()
+                                .writeInt(content.epoch())
+                                .writeLong(content.round())
+                                .toBytes());
+            }
             long lastHeight = epochs.getEpoch(content.epoch() + 1).startHeight();
             Mode mode = getMode() == Mode.FENCED ? Mode.SIGNING : getMode();
             setContent(new Content(
@@ -214,6 +232,21 @@ public final class SigningState {
     boolean isAboveRecord(SigningWitness.SignedRound signed) {
         return getMode() != Mode.RECOVERING
                 && signed.isAfter(new SigningWitness.SignedRound(content.epoch(), content.round()));
+    }
+
+    /** Also true for a unit of an earlier epoch, if this directory has neither signed nor recovered since. */
+    boolean isAboveOwnUnits(SigningWitness.SignedRound signed) {
+        return isAboveRecord(signed)
+                || (getMode() != Mode.RECOVERING
+                        && signed.epoch() < content.epoch()
+                        && !hasRoundOfEpoch()
+                        && earlierRound != null
+                        && signed.isAfter(earlierRound));
+    }
+
+    /** False while the record's round is only the start of its epoch. */
+    private boolean hasRoundOfEpoch() {
+        return content.header() != null || getMode() == Mode.FENCED;
     }
 
     boolean hasNotSignedSinceRecovery() {

@@ -88,12 +88,16 @@ class PeerMessageTest {
                         0,
                         null,
                         null,
-                        SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), false, 0, 5, 1),
+                        SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), false, 0, 0, 5, 1),
                         null),
                 "signature of the claim");
         SigningClaim claim =
-                SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), false, 1, 5, 1);
-        assertRejected(new RecoveryReply(0, null, null, null, claim), "signature of the claim");
+                SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), false, 0, 1, 5, 1);
+        for (SigningClaim finalClaim : List.of(
+                new SigningClaim(true, 0, 1, 5, 1, claim.signature()),
+                SigningClaim.sign(SampleValues.CONTEXT, SampleValues.VALIDATOR_KEYS.get(1), true, 1, 1, 5, 1))) {
+            assertRejected(new RecoveryReply(0, null, null, null, finalClaim), "signature of the claim");
+        }
         assertRejected(new ForkProofMessage(new ForkProof(header, header)), "two digests");
         assertRejected(
                 new RecoveryReply(

@@ -230,6 +230,63 @@ class SigningPermissionTest {
         changes.waitForVoters(0);
     }
 
+    /** The first site cannot tell this from a partition, behind which the standby signs with the third peer and a liar. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningFirstSiteRecoversAfterAPromotionInAnEarlierEpoch(boolean peersLosePower) {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        cluster.waitForHeight(10);
+        cluster.stopValidator(0);
+        Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();
+        cluster.wipeDisk(0);
+        // No block reveals the standby, as when the first site enters the epoch by a snapshot.
+        cluster.dropDeliveries(delivery -> delivery.sender() == 0 && delivery.message() instanceof UnitMessage);
+        cluster.startValidator(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.stopValidator(0);
+        cluster.runFor(100);
+        cluster.dropDeliveries(_ -> false);
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        long startHeight = changes.activateNewestVersion().startHeight();
+        cluster.waitForHeight(startHeight + 10);
+        if (peersLosePower) {
+            changes.cutPowerOfAll();
+        }
+        cluster.stopValidator(INDEX);
+
+        cluster.wipeDisk(0);
+        restoreFirstDisk.run();
+        cluster.getValidator(0).getWitness().eraseRound();
+        cluster.startValidator(0);
+        cluster.runFor(20_000);
+
+        assertThat(changes.getEpoch(0)).isOne();
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+        assertThat(cluster.getStatus(1).newestRounds().getFirst()).isLessThanOrEqualTo(startHeight);
+        cluster.startValidator(INDEX);
+        changes.waitForVoters(0);
+    }
+
+    /** The peers show it its own final claim, and every quorum needs it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void promotedStandbyThatHasMissedAnEpochChangeNeedsNoRecovery(boolean hasSigned) {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        cluster.limitRounds(0, hasSigned ? Long.MAX_VALUE : 0);
+        cluster.replaceDisk(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.runFor(1000);
+        cluster.stopValidator(0);
+        long startHeight = new ScriptedChanges(cluster).activateNewestVersion().startHeight();
+        cluster.waitForHeight(startHeight + 10);
+        cluster.stopValidator(INDEX);
+
+        cluster.resumeRounds();
+        cluster.startValidator(0);
+
+        cluster.waitForIdenticalBlocks(20);
+    }
+
     @Test
     void abortedPromotionAndALostDiskDoNotStopTheCluster() {
         cluster = new ScriptedCluster(_ -> {});
@@ -525,6 +582,7 @@ class SigningPermissionTest {
                 cluster.getSigningContext(),
                 cluster.keys.validatorKeys().get(index).validatorKey(),
                 isFinal,
+                0,
                 index,
                 round,
                 1);

@@ -132,6 +132,12 @@ class SeededRunTest {
     }
 
     @Test
+    void newDemandGivesNoGraceToAUnitOfThePreviousOne() {
+        assertThat(runSeeds(73_001_854, 73_001_854, WITH_FAULTS).getCount("entries"))
+                .isPositive();
+    }
+
+    @Test
     void repairsDataDirectoryAfterFlippedBytesAndRestart() {
         runSeeds(9_026_027, 9_026_027, WITH_FAULTS);
     }

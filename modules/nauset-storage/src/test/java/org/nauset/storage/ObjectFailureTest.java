@@ -58,6 +58,23 @@ class ObjectFailureTest extends ObjectStorageTestBase {
     }
 
     @Test
+    void claimsNoBlockOfAnObjectWhoseRequestHasJustFailed() {
+        releaseHistory();
+        fixture.restartStore();
+        fixture.advanceTime(200);
+        objectStore.fault = Fault.FAILS_READS;
+        assertThat(fixture.getArchive().readBlock(55)).isNull();
+        objectStore.fault = Fault.NONE;
+
+        assertThat(fixture.getArchive().getStoredHeights())
+                .isEqualTo(LongRanges.of(1, 305).subtract(LongRanges.of(50, 59)));
+
+        fixture.advanceTime(PROBE_MILLIS);
+        assertThat(fixture.getArchive().getStoredHeights()).isEqualTo(LongRanges.of(1, 305));
+        assertThat(fixture.getArchive().readBlock(55)).isNotNull();
+    }
+
+    @Test
     void transfersContinueDuringASlowListing() {
         releaseHistory();
         long releasedCount = getObjectStatus().releasedFileCount();

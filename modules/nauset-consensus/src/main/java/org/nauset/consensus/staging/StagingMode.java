@@ -75,6 +75,10 @@ public final class StagingMode {
     private long firstRound;
 
     private long endRound;
+
+    /** Where the previous period ended. The start of a new one gives the units below it no grace. */
+    private long previousEndRound;
+
     private long sentEndRound;
     private long repetitionMillis;
 
@@ -100,6 +104,7 @@ public final class StagingMode {
     public boolean isEnforced(UnitReference unit) {
         return unit.round() < endRound
                 && (unit.round() >= firstRound
+                        || unit.round() < previousEndRound
                         || (isActive() && getReachedRound() > firstRound + START_SKEW_ROUNDS)
                         || isWithholder(unit.creator())
                         || isRecent(excessRounds[unit.creator()]));
@@ -205,10 +210,10 @@ public final class StagingMode {
     }
 
     private void demandStaging(String cause) {
-        long previousEndRound = endRound;
+        long oldEndRound = endRound;
         extendDemand(getReachedRound() + GRACE_ROUND_COUNT + 1);
         extendDemand(firstRound + ownDemandRounds);
-        if (endRound > previousEndRound) {
+        if (endRound > oldEndRound) {
             LOGGER.info("{}; payloads are staged until endRound={}", cause, endRound);
         }
     }
@@ -225,6 +230,7 @@ public final class StagingMode {
                     ? Math.clamp(REPETITION_FACTOR * (endRound - firstRound), ownDemandRounds, MAX_DEMAND_ROUNDS)
                     : MIN_OWN_DEMAND_ROUNDS;
             firstRound = reachedRound + GRACE_ROUND_COUNT + 1;
+            previousEndRound = endRound;
         }
         long round = Math.clamp(demandedRound, reachedRound + STEP_ROUNDS, reachedRound + 2 * MAX_DEMAND_ROUNDS);
         endRound = Math.max(endRound, Math.ceilDiv(round, STEP_ROUNDS) * STEP_ROUNDS);

@@ -104,7 +104,7 @@ public final class Archive {
                 .getHeights()
                 .subtract(
                         archiver != null && archiver.isStoreVerified()
-                                ? inventory.getUnverifiedHeights()
+                                ? inventory.getUnverifiedHeights(archiver.getFailedNumbers())
                                 : inventory.getReleasedHeights());
     }
 

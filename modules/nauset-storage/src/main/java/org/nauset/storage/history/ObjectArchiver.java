@@ -10,6 +10,7 @@ import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.encoding.MalformedException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
+import org.nauset.storage.file.FileListing;
 import org.nauset.storage.file.StoreFiles;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.object.CircuitBreaker;
@@ -120,6 +121,14 @@ final class ObjectArchiver {
 
     boolean isStoreAbsent() {
         return breaker.getOutage() != null;
+    }
+
+    /** The files whose readers fail until the next probe, because a request has just failed. */
+    LongRanges getFailedNumbers() {
+        return FileListing.parseNames(breaker.listFailedKeys().stream()
+                        .map(ObjectNames::parseFileName)
+                        .toList())
+                .getNumbers(FileKind.BLOCKS);
     }
 
     /** True if a probe has recently read from the store. A stalled step prevents the probes. */

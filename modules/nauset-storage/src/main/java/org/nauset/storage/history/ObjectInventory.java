@@ -75,9 +75,10 @@ final class ObjectInventory {
         return expandNumbers(releasedNumbers.intersect(damagedNumbers));
     }
 
-    /** The released heights whose object has failed, or has not been listed yet. */
-    LongRanges getUnverifiedHeights() {
-        return expandNumbers(releasedNumbers.subtract(objectNumbers.subtract(damagedNumbers)));
+    /** The released heights whose object has failed, is among failedNumbers, or has not been listed yet. */
+    LongRanges getUnverifiedHeights(LongRanges failedNumbers) {
+        return expandNumbers(
+                releasedNumbers.subtract(objectNumbers.subtract(damagedNumbers).subtract(failedNumbers)));
     }
 
     /** The heights that the objects' names promise. */

@@ -41,6 +41,11 @@ public final class CircuitBreaker implements ObjectStore {
         outage = cause;
     }
 
+    /** The objects in which a read would fail at once. */
+    public List<String> listFailedKeys() {
+        return failedRanges.asMap().keySet().stream().map(RangeStart::key).toList();
+    }
+
     /** Lets readers request the failed ranges again. */
     public void clearFailedRanges() {
         failedRanges.invalidateAll();

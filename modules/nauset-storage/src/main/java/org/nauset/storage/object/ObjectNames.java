@@ -21,6 +21,11 @@ public final class ObjectNames {
         return clusterPrefix + path + SUFFIX;
     }
 
+    /** Returns the name, without a directory, of the file that has this key. */
+    public static String parseFileName(String key) {
+        return key.substring(key.lastIndexOf('/') + 1, key.length() - SUFFIX.length());
+    }
+
     /** The names of the cluster's subdirectories, and of the objects of its end marks. */
     public List<String> listRoot(ObjectStore store) throws IOException {
         return store.listNames(clusterPrefix);

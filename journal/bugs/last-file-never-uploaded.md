@@ -18,3 +18,13 @@ Uploading it after 10 s, when it is published, was rejected: nothing deletes obj
 **Fix.** The probe lists the bucket's end marks anyway. Before a partial object that ends at one is restored, the mark is written, unless the archive has later blocks. A new mark now deletes only lower ones, because two threads write them.
 
 **Test.** `rebuiltArchiveOfAChainThatHasEndedExpectsNoLaterBlock` was an expected failure.
+
+## Later: the wipe did not wait for that upload
+
+**Found by** an independent test, on real processes. A removed validator permitted its wipe within seconds, and its bucket ended at height 99 of 191.
+
+**Fix.** A removed validator's `/maintenancez` also waits until each local file has its object. An earlier upload was not built, because the store does not know of the removal.
+
+**Cost.** With `archive_url`, that takes 5 minutes after a removal, and lasts while the store fails.
+
+**Test.** `lastBlocksOfAChainCountAsUnarchivedUntilTheyAreUploaded` failed without the fix.

@@ -61,6 +61,7 @@ public final class LogReader {
     private volatile List<OfflineDirectory> archives = List.of();
     private @Nullable LongRanges storedHeights;
     private long lastFileHeight;
+    private LongRanges releasedHeights = LongRanges.EMPTY;
 
     /** The logs as of the latest {@link #isRemoved}. */
     private final List<OfflineLog> currentLogs = new ArrayList<>();
@@ -107,11 +108,19 @@ public final class LogReader {
     /** Expects the files that archiveDisk has released, without reading it otherwise. A bucket alone cannot show where it should end. */
     public synchronized void expectReleasedFiles(Disk archiveDisk) {
         try {
-            long lastNumber = new TreeListing(archiveDisk, FileKind.RELEASE_RECORD).findLastNumber();
-            lastFileHeight = Math.max(lastFileHeight, (lastNumber + 1) * settings.fileBlockCount() - 1);
+            releasedHeights = new TreeListing(archiveDisk, FileKind.RELEASE_RECORD)
+                    .findNumbers(LongRanges.from(0))
+                    .expandValues(settings.fileBlockCount())
+                    .intersect(LongRanges.from(1));
+            lastFileHeight = Math.max(lastFileHeight, releasedHeights.getLast());
         } catch (IOException exception) {
             throw createException(archiveDisk, exception);
         }
+    }
+
+    /** The heights of the files of {@link #expectReleasedFiles} that no source stores. */
+    public synchronized LongRanges readMissingReleasedHeights() {
+        return releasedHeights.subtract(readStoredHeights());
     }
 
     public Map<String, Bytes> getSafetyRecords() {

@@ -1,6 +1,7 @@
 package org.nauset.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -410,6 +411,69 @@ class ObjectFailureTest extends ObjectStorageTestBase {
 
         assertRebuilt(originals);
         assertThat(objectStore.unreadableKeys).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void importSavesThePartOfALostObjectThatACopyHas(boolean isMissing) throws IOException {
+        releaseHistory();
+        TestDisk copyDisk = createDisk("copy");
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, copyDisk);
+        LogStore.initializeArchive(copySettings);
+        new ArchiveImport(
+                        copySettings,
+                        openReader(),
+                        checkpoint -> checkpoint.header().height() >= 25)
+                .importFile(2);
+        String key = objectStore.findKey(2, ".blocks");
+        byte[] original = isMissing ? objectStore.objects.remove(key) : objectStore.objects.get(key);
+        if (!isMissing) {
+            objectStore.unreadableKeys.add(key);
+        }
+        fixture.getStore().setUnobtainableHeights(LongRanges.of(20, 29));
+        fixture.advanceTime(SCRUB_MILLIS);
+
+        new ArchiveImport(initializeObjects(1), LogReader.open(TestStore.SETTINGS, List.of(copyDisk)), _ -> true)
+                .importFile(2);
+        fixture.advanceTime(2 * PROBE_MILLIS);
+
+        fixture.assertStored(25, 305);
+        assertNothingIsPruned();
+        objectStore.objects.put(key, original);
+        objectStore.unreadableKeys.clear();
+        fixture.advanceTime(2 * PROBE_MILLIS);
+        fixture.assertStored(1, 305);
+    }
+
+    @Test
+    void importReplacesNoObjectDuringAnOutage() throws IOException {
+        releaseHistory();
+        TestDisk copyDisk = createDisk("copy");
+        StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, copyDisk);
+        LogStore.initializeArchive(copySettings);
+        new ArchiveImport(
+                        copySettings,
+                        openReader(),
+                        checkpoint -> checkpoint.header().height() >= 25)
+                .importFile(2);
+        ArchiveImport archiveImport = new ArchiveImport(
+                initializeObjects(1), LogReader.open(TestStore.SETTINGS, List.of(copyDisk)), _ -> true);
+        objectStore.fault = Fault.ABSENT;
+
+        assertThatThrownBy(() -> archiveImport.importFile(2)).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void lastBlocksOfAChainCountAsUnarchivedUntilTheyAreUploaded() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 25);
+        fixture.advanceTime(2 * PROBE_MILLIS);
+        assertThat(getArchiveStatus().lagBlockCount()).isZero();
+        assertThat(fixture.getArchive().getUnarchivedHeights()).isEqualTo(LongRanges.of(20, 25));
+
+        fixture.advanceTime(300_000);
+
+        assertThat(fixture.getArchive().getUnarchivedHeights()).isEqualTo(LongRanges.EMPTY);
     }
 
     @ParameterizedTest

@@ -389,6 +389,18 @@ class ObjectStorageTest extends ObjectStorageTestBase {
     }
 
     @Test
+    void offlineReaderNamesAMissingObjectBelowTheLastOne() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 305);
+        objectStore.objects.remove(objectStore.findKey(4, ".blocks"));
+
+        LogReader reader = openReader();
+        reader.expectReleasedFiles(archiveDisk);
+
+        assertThat(reader.readMissingReleasedHeights()).isEqualTo(LongRanges.of(40, 49));
+    }
+
+    @Test
     void offlineReaderExpectsTheReleasedObjects() {
         openStore(initializeObjects(1));
         fixture.runRounds(1, 305);

@@ -16,6 +16,7 @@ import org.nauset.client.receipt.ReceiptVerifier;
 import org.nauset.consensus.collection.LongRanges;
 import org.nauset.protocol.file.NetworkAddress;
 import org.nauset.protocol.genesis.Genesis;
+import org.nauset.storage.LogReader;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.history.ArchiveImport;
 import org.nauset.validator.config.ObjectStorages;
@@ -66,9 +67,10 @@ public class ImportArchiveCommand implements Callable<Integer> {
         Target config = readTarget(configOption.getFile());
         ValidatorCommand.checkArchive(config.storage(), configOption.getFile());
         ReceiptVerifier verifier = new ReceiptVerifier(config.genesis());
+        LogReader source = ObjectStorages.openReader(config.genesis(), directories);
         ArchiveImport archiveImport = new ArchiveImport(
                 config.settings(),
-                ObjectStorages.openReader(config.genesis(), directories),
+                source,
                 checkpoint -> verifier.verifyCheckpointAsync(checkpoint, Runnable::run)
                         .join());
         ProgressReporter progress = new ProgressReporter();
@@ -87,6 +89,11 @@ public class ImportArchiveCommand implements Callable<Integer> {
         StandardOutput.printLine(new ResultLine(addedBlockCount, rejectedHeights.countValues()));
         if (!rejectedHeights.isEmpty()) {
             throw new CommandException("the copy's blocks at heights=" + rejectedHeights + " are damaged or invalid");
+        }
+        LongRanges missingHeights = source.readMissingReleasedHeights();
+        if (!missingHeights.isEmpty()) {
+            throw new CommandException("the copy's bucket lacks the blocks at heights=" + missingHeights
+                    + ", which have left its archive_directory");
         }
         LongRanges omittedHeights = archiveImport.readOmittedHeights();
         if (!omittedHeights.isEmpty()) {

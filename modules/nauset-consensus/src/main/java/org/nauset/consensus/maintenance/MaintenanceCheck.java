@@ -219,7 +219,7 @@ public final class MaintenanceCheck {
             LongRanges unarchivedHeights = isRetired ? archive.getUnarchivedHeights() : LongRanges.EMPTY;
             return unarchivedHeights.isEmpty()
                     ? null
-                    : "the archive still lacks blockCount=" + unarchivedHeights.countValues()
+                    : "the archive or its bucket still lacks blockCount=" + unarchivedHeights.countValues()
                             + " of this log, which no peer would supply to a removed validator";
         }
         return "fewer than " + copyCount + " peers report blockCount=" + scarceHeights.countValues()

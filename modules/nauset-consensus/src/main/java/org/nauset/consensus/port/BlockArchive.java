@@ -46,7 +46,7 @@ public interface BlockArchive {
     /** The stored heights in the data directory alone. Does not block. */
     LongRanges getLogHeights();
 
-    /** The heights in the data directory that a configured archive must hold, and lacks. Does not block. */
+    /** The stored heights that a configured archive or its object store must hold, and lacks. Does not block. */
     LongRanges getUnarchivedHeights();
 
     /**

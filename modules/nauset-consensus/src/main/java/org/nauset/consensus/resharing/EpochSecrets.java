@@ -282,11 +282,12 @@ public final class EpochSecrets {
         return proof.start().createReadyRecord(proof.keys()).counter();
     }
 
-    /** True if the secret belongs to an attempt that has ended in chain, and holds no shares of its newest epoch. */
-    public static boolean isObsolete(String secretName, EpochChain chain) {
-        Matcher match = ATTEMPT_NAME.matcher(secretName);
-        if (!match.matches()
-                || Long.parseLong(match.group(1)) > chain.getNewest().getNumber()) {
+    /**
+     * True if the secret belongs to an attempt, and holds no shares of chain's newest epoch. A running attempt replaces a missing
+     * secret, and a cancellation leaves no proof.
+     */
+    public static boolean isDispensable(String secretName, EpochChain chain) {
+        if (!ATTEMPT_NAME.matcher(secretName).matches()) {
             return false;
         }
         for (EpochProof proof : chain.getProofs().reversed()) {

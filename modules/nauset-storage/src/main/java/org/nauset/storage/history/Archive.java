@@ -190,8 +190,13 @@ public final class Archive {
                 : archiver.getScrubber().getScrubbedHeight();
     }
 
-    /** The data directory's blocks that the archive is not known to hold. */
+    /** The blocks that have not reached the archive, or its object store if it has one. */
     LongRanges getUnarchivedHeights() {
+        return archiver == null ? findUncopiedHeights() : findUncopiedHeights().unite(archiver.findLaggingHeights());
+    }
+
+    /** The data directory's blocks that the archive is not known to hold. */
+    private LongRanges findUncopiedHeights() {
         Mount current = mount;
         return current == null ? data.getTiers().getHeights() : findUnarchivedHeights(current);
     }
@@ -206,7 +211,7 @@ public final class Archive {
         }
         return new HistoryStatus.ArchiveStatus(
                 problem,
-                getUnarchivedHeights().countValues(),
+                findUncopiedHeights().countValues(),
                 freeBytes,
                 integrity.getStatus(
                         archiver == null

@@ -1,5 +1,6 @@
 package org.nauset.storage.history;
 
+import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.nauset.storage.ObjectStoreOutageException;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.MountedDisk;
+import org.nauset.storage.disk.RemoteReadException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
@@ -21,6 +23,7 @@ import org.nauset.storage.file.TreeListing;
 import org.nauset.storage.index.IndexTree;
 import org.nauset.storage.log.BlockRecords;
 import org.nauset.storage.log.BlockRecords.BlockContent;
+import org.nauset.storage.object.ObjectDamageException;
 import org.nauset.storage.offline.OfflineDirectory;
 
 /**
@@ -106,7 +109,7 @@ public final class ArchiveImport {
                 }
             } catch (IOException readError) {
                 // The block may be intact, so only a valid copy may replace it.
-                if (readOfferedBlock(height) == null) {
+                if (!isLostObject(number, readError) && readOfferedBlock(height) == null) {
                     throw readError;
                 }
             }
@@ -135,6 +138,12 @@ public final class ArchiveImport {
             }
             return new FileResult(addedBlockCount, offeredHeights.subtract(merged.getHeights()));
         }
+    }
+
+    /** A file that lacks blocks does not replace its complete object, from which they are restored if it returns. */
+    private boolean isLostObject(long number, IOException readError) throws IOException {
+        return Throwables.getCausalChain(readError).stream().anyMatch(RemoteReadException.class::isInstance)
+                && (ObjectDamageException.isCauseOf(readError) || files.hasFile(FileKind.DAMAGE_MARK, number));
     }
 
     private @Nullable CertifiedBlock readValidBlock(OfflineDirectory archive, long height) throws IOException {

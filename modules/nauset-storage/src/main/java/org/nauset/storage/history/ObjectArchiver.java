@@ -165,6 +165,14 @@ final class ObjectArchiver {
                 .subtract(source == null ? LongRanges.EMPTY : source.getArchiveHeights());
     }
 
+    /** The archive's heights whose local file lacks an intact object. */
+    LongRanges findLaggingHeights() {
+        Source source = sourceSupplier.get();
+        return source == null
+                ? LongRanges.EMPTY
+                : source.files().getFileHeights(findLaggingNumbers(source)).intersect(source.getArchiveHeights());
+    }
+
     HistoryStatus.ObjectStatus getStatus() {
         Source source = sourceSupplier.get();
         long lagFileCount = source == null ? 0 : findLaggingNumbers(source).countValues();

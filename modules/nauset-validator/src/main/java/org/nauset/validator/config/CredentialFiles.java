@@ -119,7 +119,7 @@ record CredentialFiles(
                 .map(epochKeyDirectory::resolve)
                 .filter(Files::exists)
                 .forEach(CredentialFiles::checkPermissions);
-        store.checkSecrets(name -> EpochSecrets.isObsolete(name, chain.get()));
+        store.checkSecrets(name -> EpochSecrets.isDispensable(name, chain.get()));
         boolean usesKeyFile = keyUri == null && !Files.notExists(validatorKeyFile);
         SigningKey validatorKey;
         if (usesKeyFile) {

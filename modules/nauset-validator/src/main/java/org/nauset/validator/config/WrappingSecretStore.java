@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A key directory whose secrets an HSM wraps, if the validator has one. Each {@link EpochSecrets#getGroupName group} has its own
  * wrapping key, which is destroyed with its last secret, so backups of old shares become useless. A secret that cannot be
- * unwrapped is an error, because the caller would erase a missing one, unless the epoch proofs show that it is obsolete.
+ * unwrapped is an error, because the caller would erase a missing one, unless the epoch proofs show that it is dispensable.
  */
 public final class WrappingSecretStore implements SecretStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(WrappingSecretStore.class);
@@ -57,15 +57,15 @@ public final class WrappingSecretStore implements SecretStore {
         files = new DirectorySecretStore(directory);
     }
 
-    /** Fails unless each wrapped secret can be read or is obsolete. Another site with this token may have destroyed its key. */
-    void checkSecrets(Predicate<String> isObsolete) {
+    /** Fails unless each wrapped secret can be read or is dispensable. Another site with this token may have destroyed its key. */
+    void checkSecrets(Predicate<String> isDispensable) {
         for (String name : listSecretNames()) {
             try {
                 readSecret(name);
             } catch (SecretStoreException exception) {
                 Bytes content = files.readSecret(name);
                 boolean isUnusable = wrapper.uri() != null && exception.getCause() instanceof ConfigException;
-                if (content == null || !isUnusable || !isObsolete.test(name)) {
+                if (content == null || !isUnusable || !isDispensable.test(name)) {
                     throw exception;
                 }
                 cache.put(name, new CachedSecret(content, null));

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nauset.consensus.crypto.NativeSignatureSchemes;
+import org.nauset.consensus.port.SecretStore;
 import org.nauset.consensus.resharing.EpochSecrets;
 import org.nauset.protocol.control.Epoch;
 import org.nauset.protocol.control.Proposal;
@@ -100,6 +101,23 @@ class ValidatorSecretsTest {
         Files.write(file, backup);
         createSecrets(readCredentials()).eraseEarlierEpochs(createEpoch(1, createNewKeys()), 1, _ -> 3);
         assertThat(listKeyNames(credentials.wrapper())).containsExactly(name);
+    }
+
+    /** A standby with the same token has erased them after a cancellation. */
+    @Test
+    void startsWithoutTheWrappingKeysOfAnAttemptThatHasStartedNoEpoch() throws IOException {
+        ValidatorCredentials credentials = moveIntoHsm();
+        credentials.secretStore().writeSecret("epoch-1-attempt-1-seed", SEED);
+        credentials.secretStore().writeSecret("epoch-1-attempt-1-shares", encodeNewShares());
+        credentials.wrapper().destroyKey("epoch-1-attempt-1");
+        credentials.wrapper().destroyKey("epoch-1-attempt-1-shares");
+
+        SecretStore store = readCredentials().secretStore();
+
+        assertThat(store.readSecret("epoch-1-attempt-1-seed")).isNull();
+        assertThat(store.readSecret("epoch-1-attempt-1-shares")).isNull();
+        store.writeSecret("epoch-1-attempt-1-seed", SEED);
+        assertThat(store.readSecret("epoch-1-attempt-1-seed")).isEqualTo(SEED);
     }
 
     @Test

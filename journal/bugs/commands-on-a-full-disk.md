@@ -11,3 +11,5 @@
 **Test:** `PromotionStateTest`, `ObserverStartTest` and `EpochBoundaryTest.validatorWithAFullDiskReportsItAsItsObstacle`. `mark-recovering` has no test of its own. The start and both commands were repeated on a full ext4 volume.
 
 **Cost:** None.
+
+**Later.** `OfflineStoreTest.marksADataDirectoryOnAFullDisk` covers the mark on a simulated disk, and fails with the fix reverted.

@@ -11,3 +11,5 @@
 **Test:** `ListenOptionsTest` covers the limit, which did not exist before.
 
 **Cost:** None.
+
+**Later.** With the limit reverted, that test fails, and so does `checks/gateway/start_without_cluster.py`: callers then held all 800 descriptors, instead of 542.

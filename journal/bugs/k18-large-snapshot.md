@@ -14,3 +14,6 @@ which is about the standard load. So `retention_bytes` should cover a snapshot's
 **Test.** `LargeSnapshotTest.sourceRetainsTheBlocksAfterTheSnapshotThatItServes` failed without the fix, 158 blocks behind after 60 s.
 
 **Cost.** After serving a snapshot of over 2 MiB, a validator can exceed `retention_bytes` by the log of that download and one more minute.
+
+**Open, beside faulty requesters.** In simulated time, one of 64 validators serves 8 MiB in 0.26 s, and in 5.6 s beside 21 flooders, which is longer than the snapshot interval. The first attempt at that test passed, because its flood began
+with the download and so left it the initial budget. `SyncServerTest.servesASnapshotOfFourChunksBesideFaultyRequesters…` is expected to fail. It shows the delay at one source, and not the failure to rejoin, which remains a calculation.

@@ -17,3 +17,5 @@
 **Cost.** After a start, two searches per earlier attempt, about 0.16 s at 20 ms per call, precede this validator's part in a change.
 
 **Test.** No test can show the listing, because its method is deleted, with `listsTheWrappingKeysOfOneScope`. `ValidatorSecretsTest.destroysTheWrappingKeysOfLostFilesOnceItHoldsLaterShares` keeps its assertions, and has a later attempt too.
+
+**Later.** `Pkcs11HsmTest.keysOfOtherApplicationsAddNoCallToAnErasure` counts the calls beside 40 foreign keys. With a listing put back into the erasure, it failed with 47 instead of 5.

@@ -21,3 +21,5 @@
 **Cost.** With a slow or hung HSM, the first request gets 503. A hung call ends after 10 s, and then is no obstacle. A poller with a period above a minute never gets 200 from a slow HSM.
 
 **Test.** `SecretCheckTest`, whose two cases fail if a late check counts as a success.
+
+The first fix's test fails too if `findLostSecret` reports nothing.

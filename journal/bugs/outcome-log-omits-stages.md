@@ -11,3 +11,5 @@
 **Test:** `TimedDeliveryTest` covers the arithmetic, which did not exist before. On real processes, the stages of the restart added up to 9,726 of 9,726 ms, and the median remainder at 50 payments per second was 12.5 ms on a saturated machine.
 
 **Cost:** None.
+
+**Later.** All four cases of that test fail if the envelope's stages are reported unchanged. No test covers an instruction that an earlier process has sent.

@@ -11,3 +11,5 @@
 **Test:** `ArchiveTest.importSeesWhenTheStoreServesItsFiles` and `OfflineArchiveTest.observerImportsACopy`.
 
 **Cost:** An import beside a running process takes up to 10 s longer.
+
+**Later.** `OfflineArchiveTest.importWaitsUntilTheRunningProcessServesItsBlocks` runs the command, and fails without its wait.

@@ -14,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +36,7 @@ import org.nauset.storage.TestStore;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.history.ArchiveImport;
+import org.nauset.validator.monitoring.MonitoringServer;
 import org.nauset.validator.peer.LoopbackPorts;
 
 /** The audit, export and import of block files and logs that are incomplete or forged. */
@@ -315,6 +318,35 @@ class OfflineArchiveTest extends OfflineTestBase {
         }
     }
 
+    /** The process at the metrics address finds the file only during the command's third probe. */
+    @Test
+    void importWaitsUntilTheRunningProcessServesItsBlocks() throws Exception {
+        NetworkAddress address = NetworkAddress.parse("127.0.0.1:" + LoopbackPorts.reservePorts(1));
+        Path configFile = writeValidator(address);
+        Path archive = configFile.resolveSibling("archive");
+        LogStore.initializeArchive(createSettings(archive));
+        Path copy = TestLog.writeBlockFile(directory.resolve("copy"), 0, CHAIN.subList(0, 99));
+        Path data = TestLog.writeBlocks(directory.resolve("data"), List.of());
+        AtomicInteger probeCount = new AtomicInteger();
+        BiFunction<String, String, MonitoringServer.Health> probeHandler = (_, _) -> {
+            if (probeCount.incrementAndGet() == 3) {
+                try (TestStore fixture = new TestStore(new LocalDisk(data), createSettings(archive))) {
+                    fixture.getStore().saveSnapshot(new Snapshot(CHAIN.get(98).checkpoint(), Bytes.EMPTY));
+                    fixture.advanceTime(1000);
+                }
+            }
+            return new MonitoringServer.Health(true, "live");
+        };
+
+        try (var _ = new MonitoringServer(address, () -> "", probeHandler, Thread::new)) {
+            CommandResult.runCommand(directory, "", "validator", "import-archive", "--config", configFile, copy)
+                    .assertSuccess();
+        }
+
+        assertThat(archive.resolve("00000000").resolve(FileKind.INDEX.formatName(0)))
+                .exists();
+    }
+
     @Test
     void observerImportsACopy() throws Exception {
         Path genesisFile = ConfigFile.read(writeValidator()).getPath("genesis_file");
@@ -350,12 +382,16 @@ class OfflineArchiveTest extends OfflineTestBase {
     }
 
     private Path writeValidator() {
+        return writeValidator(NetworkAddress.parse("127.0.0.1:1"));
+    }
+
+    private Path writeValidator(NetworkAddress metricsAddress) {
         ClusterLayout layout = new ClusterLayout(directory);
         TestClusterWriter.writeValidatorFiles(
                 layout,
                 new DealtCluster(TestLog.GENESIS, TestLog.CLUSTER.memberSecrets(), List.of()),
                 0,
-                NetworkAddress.parse("127.0.0.1:1"),
+                metricsAddress,
                 Map.of("archive_directory", "archive"));
         return layout.getValidatorConfigFile(0);
     }

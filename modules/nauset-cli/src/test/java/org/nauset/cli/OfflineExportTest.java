@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.Bytes;
@@ -36,6 +37,15 @@ class OfflineExportTest {
         runExport("--to=13").assertFailure("to=13");
         runExport("--to-time=1970-01-01T00:00:00.0121Z").assertFailure("the stored blocks end before");
         runExport("--to-time=1970-01-01T00:00:00").assertFailure("with an offset");
+    }
+
+    /** `inbox tail` needs a validator that retains the inbox, and `export` selects only by sender. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void exportsAnInboxFromStoredBlocks() throws Exception {
+        TestLog.writeBlocks(directory.resolve("data"), CHAIN);
+
+        runExport("--inbox=0").assertSuccess();
     }
 
     @Test

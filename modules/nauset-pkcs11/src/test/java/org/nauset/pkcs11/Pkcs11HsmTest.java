@@ -322,6 +322,32 @@ class Pkcs11HsmTest {
         assertThat(wrapper.unwrapSecret(file, "shares", otherWrapped)).isEqualTo(secret);
     }
 
+    /** Each call may cost a round trip, and all of them share one timeout. */
+    @Test
+    void keysOfOtherApplicationsAddNoCallToAnErasure() throws Throwable {
+        hsm.wrapSecret(uri, MESSAGE, SEED);
+        int callCount = countCallsOfAnErasure();
+        for (int keyIndex = 0; keyIndex < 40; keyIndex++) {
+            hsm.wrapSecret(uri.withLabel("other-" + keyIndex), MESSAGE, SEED);
+        }
+        hsm.wrapSecret(uri, MESSAGE, SEED);
+
+        assertThat(countCallsOfAnErasure()).isEqualTo(callCount);
+    }
+
+    private int countCallsOfAnErasure() throws Throwable {
+        AtomicInteger callCount = new AtomicInteger();
+        UnaryOperator<long[]> counter = arguments -> {
+            callCount.incrementAndGet();
+            return arguments;
+        };
+        try (var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_FindObjects, counter);
+                var _ = new FunctionInterceptor(LIBRARY_FILE, Pkcs11Library.Function.C_GetAttributeValue, counter)) {
+            hsm.destroyWrappingKey(uri);
+        }
+        return callCount.get();
+    }
+
     @Test
     void generalErrorOfTheHsmIsNoDamageOfTheSecret() throws Throwable {
         byte[] wrapped = hsm.wrapSecret(uri, MESSAGE, SEED);

@@ -14,6 +14,7 @@ import org.nauset.storage.StartReserve;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreExecutors;
 import org.nauset.storage.StoreSettings;
+import org.nauset.storage.disk.Disk;
 import org.nauset.storage.disk.LocalDisk;
 import org.nauset.storage.file.LogDirectory;
 
@@ -64,14 +65,16 @@ public final class OfflineStore {
 
     public static void updateStore(
             Path dataDirectory, Genesis genesis, int validatorIndex, Consumer<ValidatorStore> update) {
+        updateStore(new LocalDisk(dataDirectory), genesis, validatorIndex, update);
+    }
+
+    static void updateStore(Disk disk, Genesis genesis, int validatorIndex, Consumer<ValidatorStore> update) {
         // Closing the store writes and fsyncs on this thread, so no background task needs to run.
         StoreExecutors executors = StoreExecutors.shareExecutor(_ -> {}, failure -> {
-            throw new CommandException(dataDirectory + ": " + failure.getMessage(), failure);
+            throw new CommandException(disk + ": " + failure.getMessage(), failure);
         });
         try (LogStore store = StartReserve.openStore(
-                new LocalDisk(dataDirectory),
-                StoreSettings.createDefaults(genesis, validatorIndex).withMinFreeDiskBytes(0),
-                executors)) {
+                disk, StoreSettings.createDefaults(genesis, validatorIndex).withMinFreeDiskBytes(0), executors)) {
             update.accept(store);
         }
     }

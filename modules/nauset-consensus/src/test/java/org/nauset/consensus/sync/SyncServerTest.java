@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.BlockReply;
 import org.nauset.consensus.message.BlockRequest;
+import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.SnapshotRequest;
 import org.nauset.consensus.port.BlockArchive;
 import org.nauset.consensus.port.BlockListener;
 import org.nauset.consensus.port.Clock;
@@ -27,11 +30,13 @@ import org.nauset.consensus.port.EnvelopeQueue;
 import org.nauset.consensus.port.ParentOverride;
 import org.nauset.consensus.port.PeerNetwork;
 import org.nauset.consensus.port.TaskRunner;
+import org.nauset.consensus.port.TaskRunner.Priority;
 import org.nauset.consensus.port.ValidatorStore;
 import org.nauset.protocol.block.BlockHeader;
 import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.block.Entry;
+import org.nauset.protocol.block.Snapshot;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.encoding.SampleValues;
@@ -42,9 +47,10 @@ class SyncServerTest implements TaskRunner {
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[32 << 10]);
     private static final int ENTRY_COUNT = 2048;
     private static final int HONEST_PEER = 0;
+    private static final long SNAPSHOT_INTERVAL_MILLIS = 3000;
 
     private final Queue<Runnable> completions = new ArrayDeque<>();
-    private final Map<Integer, BlockReply> repliesByPeer = new HashMap<>();
+    private final Map<Integer, PeerMessage> repliesByPeer = new HashMap<>();
     private long nowMillis;
 
     @Override
@@ -72,13 +78,52 @@ class SyncServerTest implements TaskRunner {
                 }
             }
             assertThat(repliesByPeer.keySet()).as("entryIndex=%d", entryIndex).contains(HONEST_PEER);
-            entryIndex += repliesByPeer
-                    .remove(HONEST_PEER)
+            entryIndex += ((BlockReply) repliesByPeer.remove(HONEST_PEER))
                     .parts()
                     .getFirst()
                     .entries()
                     .size();
         }
+    }
+
+    @Test
+    void servesASnapshotOfFourChunksBeforeTheNextIsTaken() {
+        assertThat(measureSnapshotDownloadMillis(0)).isLessThan(SNAPSHOT_INTERVAL_MILLIS);
+    }
+
+    /** An older snapshot leaves the requester to catch up by blocks, of which it gets the same share: less than the standard load. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void servesASnapshotOfFourChunksBesideFaultyRequestersBeforeTheNextIsTaken() {
+        assertThat(measureSnapshotDownloadMillis(21)).isLessThan(SNAPSHOT_INTERVAL_MILLIS);
+    }
+
+    /** Among 64 validators, of which flooderCount keep requesting the first chunk. */
+    private long measureSnapshotDownloadMillis(int flooderCount) {
+        Snapshot snapshot = new Snapshot(
+                new SampleValues(1).createCheckpoint(), Bytes.wrap(new byte[4 * PeerMessage.SYNC_REPLY_BYTES]));
+        SyncServer server = new SyncServer(64, createPorts(snapshot));
+        Runnable runMillisecond = () -> {
+            IntStream.rangeClosed(1, flooderCount)
+                    .forEach(peer -> server.handleSnapshotRequest(peer, new SnapshotRequest(0, 0), Long.MAX_VALUE));
+            server.serveRequests();
+            while (!completions.isEmpty()) {
+                completions.remove().run();
+            }
+            nowMillis++;
+        };
+        // The flood has used up the initial budget.
+        while (nowMillis < 10_000) {
+            runMillisecond.run();
+        }
+        long startMillis = nowMillis;
+        for (int offset = 0; offset < snapshot.state().getLength(); offset += PeerMessage.SYNC_REPLY_BYTES) {
+            server.handleSnapshotRequest(HONEST_PEER, new SnapshotRequest(0, offset), Long.MAX_VALUE);
+            while (repliesByPeer.remove(HONEST_PEER) == null) {
+                runMillisecond.run();
+            }
+        }
+        return nowMillis - startMillis;
     }
 
     @Test
@@ -110,14 +155,15 @@ class SyncServerTest implements TaskRunner {
                 new Checkpoint(header, sample.checkpoint().signature()), List.of(), entries, sample.tree());
     }
 
-    private CorePorts createPorts(CertifiedBlock block) {
-        BlockArchive archive = createStub(BlockArchive.class, _ -> block);
+    /** @param content the block or snapshot that every read returns */
+    private CorePorts createPorts(Object content) {
+        BlockArchive archive = createStub(BlockArchive.class, _ -> content);
         return new CorePorts(
                 createStub(Clock.class, _ -> nowMillis),
                 this,
                 createStub(
                         PeerNetwork.class,
-                        arguments -> repliesByPeer.put((Integer) arguments[0], (BlockReply) arguments[1])),
+                        arguments -> repliesByPeer.put((Integer) arguments[0], (PeerMessage) arguments[1])),
                 createStub(ValidatorStore.class, _ -> archive),
                 createStub(EnvelopeQueue.class, _ -> null),
                 createStub(BlockListener.class, _ -> null),

@@ -2,6 +2,7 @@ package org.nauset.http.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,15 +11,23 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.fake.Behavior;
 import org.nauset.client.fake.FakeCluster;
 import org.nauset.client.fake.FakeValidator;
@@ -58,6 +67,7 @@ class ReaderServiceTest {
     private HttpServer server;
     private String token;
     private Keyring keyring;
+    private UnaryOperator<Handler> handlerDecorator = UnaryOperator.identity();
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -247,6 +257,39 @@ class ReaderServiceTest {
                 () -> sendRequest("/v1/entries?from_position=0", token).statusCode() == 429);
     }
 
+    /** Responses to the requests with limit=1 are never written, as if their consumers had stopped reading. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void consumersThatStopReadingExcludeNoOther() throws Exception {
+        Semaphore answeredRequests = new Semaphore(0);
+        handlerDecorator = handler -> new Handler.Wrapper(handler) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                Response stalledResponse = new Response.Wrapper(request, response) {
+                    @Override
+                    public void write(boolean isLast, ByteBuffer content, Callback writeCallback) {
+                        answeredRequests.release();
+                    }
+                };
+                boolean isStalled = request.getHttpURI().getQuery().contains("limit=1");
+                return super.handle(request, isStalled ? stalledResponse : response, callback);
+            }
+        };
+        startService(LONG_TIMEOUTS, 10_000);
+        String path = "/v1/entries?from_position=0&wait_seconds=60&limit=";
+        assumeTrue(sendRequest(path + 2, token).statusCode() == 200);
+        for (int consumerIndex = 0; consumerIndex < 60; consumerIndex++) {
+            var _ = client.sendAsync(
+                    HttpRequest.newBuilder(URI.create(server.getUrl() + path + 1))
+                            .header("Authorization", "Bearer " + token)
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+            answeredRequests.acquire();
+        }
+
+        readJson(path + 2, 200);
+    }
+
     @Test
     void invalidRequestsAreRefusedBeforeAStreamIsOpened() throws Exception {
         startService(LONG_TIMEOUTS, PageResource.MAX_RESPONSE_BYTES);
@@ -295,7 +338,8 @@ class ReaderServiceTest {
         service = new ReaderService(
                 cluster.getContext(), cluster.getReaderCredentials(), keyring, limits, maxResponseBytes);
         server = new HttpServer(NetworkAddress.parse("127.0.0.1:0"), null, 100);
-        server.startServing(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory)));
+        server.startServing(
+                handlerDecorator.apply(new ServiceHandler(service, BearerToken.readOrCreate(stateDirectory))));
         token = Files.readString(stateDirectory.resolve("token")).strip();
     }
 

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.consensus.message.PeerMessage;
+import org.nauset.consensus.message.PeerVersion;
 import org.nauset.consensus.message.RecoveryReply;
 import org.nauset.consensus.message.RecoveryRequest;
 import org.nauset.consensus.message.RecoveryRequest.SigningProcess;
@@ -23,6 +25,7 @@ import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.version.ProtocolRules;
 import org.nauset.simulator.cluster.ValidatorDisk;
+import org.nauset.simulator.engine.InvariantViolation;
 import org.nauset.simulator.scenario.Fault;
 import org.nauset.simulator.scenario.FaultAction;
 
@@ -162,6 +165,19 @@ class SigningPermissionTest {
     @ValueSource(booleans = {false, true})
     void returningFirstSiteDoesNotRepeatTheUnitOfItsStandby(boolean peersLosePower) {
         cluster = new ScriptedCluster(_ -> {});
+        assertFirstSiteSkipsTheUnitOfItsStandby(peersLosePower);
+    }
+
+    /** Peers of release 0.4.0 keep no final claim. */
+    @Test
+    @ExpectedToFail(withExceptions = InvariantViolation.class)
+    void returningFirstSiteDoesNotRepeatTheUnitOfItsStandbyBesideRelease040() {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        List.of(1, 2, 3).forEach(peer -> cluster.simulation.getNetwork().setPeerVersion(peer, PeerVersion.V4));
+        assertFirstSiteSkipsTheUnitOfItsStandby(false);
+    }
+
+    private void assertFirstSiteSkipsTheUnitOfItsStandby(boolean peersLosePower) {
         long round = cluster.pauseRounds();
         cluster.stopValidator(0);
         Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();

@@ -141,6 +141,18 @@ export class Route {
       : undefined;
   }
 
+  /**
+   * An open request keeps an old claim of overload valid, but a frozen validator cannot withdraw it. Returns false for such
+   * a claim until the validator has answered a recent status call, which it starts.
+   */
+  confirmStatement(nowMillis: number): boolean {
+    if (this.getStatement(nowMillis) !== "OVERLOADED" || nowMillis - this.creditMillis < STATEMENT_LIFETIME_MILLIS) {
+      return true;
+    }
+    this.requestStatus(STATEMENT_LIFETIME_MILLIS);
+    return !this.isAwaitingStatus;
+  }
+
   /** @param requestedCost 0, unless more credit is needed */
   sendRequest(envelopes: Envelope[], requestedCost: number, hasPriority: boolean): void {
     if (this.stream === undefined) {

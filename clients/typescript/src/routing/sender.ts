@@ -219,6 +219,7 @@ export class Sender {
     );
     const statements = [...this.selector.routes]
       .filter((route) => !this.selector.isFaulty(route, nowMillis) || route.getStatement(nowMillis) === "OVERLOADED")
+      .filter((route) => this.load.isOverloaded(nowMillis) || route.confirmStatement(nowMillis))
       .flatMap((route) => route.getStatement(nowMillis) ?? []);
     if (routes.every((route) => this.computeUsableCredit(route, nowMillis) <= 0)) {
       const oldestMillis = Math.min(this.admission.findOldestArrivalMillis(), this.blockedSinceMillis!);

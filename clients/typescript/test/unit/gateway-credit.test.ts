@@ -145,6 +145,23 @@ test("takes two pauses with one block between them for no overload", () => {
   assert.equal(monitor.isOverloaded(24_000), false);
 });
 
+test("refuses nothing in a pause because of what frozen validators stated earlier", async (context) => {
+  const { cluster, gateway, setSupply } = await openWarmGateway(context, 4);
+  setSupply("OVERLOADED");
+  await offerLoad(cluster, gateway, 100, 3);
+  const others = cluster.validators.slice(1);
+  others.forEach((validator) => validator.setFaults({ isFrozen: true }));
+  cluster.validators[0]!.credit.setSupply("SCARCE");
+  cluster.isPaused = true;
+  await cluster.clock.advanceTime(3_500);
+  cluster.clock.startTimer(4_000, () => {
+    others.forEach((validator) => validator.setFaults({}));
+    cluster.isPaused = false;
+    setSupply("STANDING");
+  });
+  assert.deepEqual(listStatuses(await offerLoad(cluster, gateway, 10, 3)), ["final"]);
+});
+
 test("ends a wait of 30 s without credit as UNAVAILABLE, and still decides what it has signed", async (context) => {
   const { cluster, gateway, setSupply } = await openWarmGateway(context, 4);
   cluster.isPaused = true;

@@ -69,6 +69,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
     private long signingEndMillis;
     private int handshakeMillis;
     private IntPredicate isCensor = validatorIndex -> false;
+    private IntPredicate isFrozen = validatorIndex -> false;
     private int batchMillis;
     private int taskDelayMillis;
     private boolean isStarting;
@@ -119,7 +120,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
         knowsCredit = true;
         supplies = validatorSupplies;
         creditStreams.forEach((validatorIndex, stream) -> {
-            if (stream.isWaiting) {
+            if (stream.isWaiting && !isFrozen.test(validatorIndex)) {
                 answerRequest(validatorIndex, stream);
             }
         });
@@ -148,6 +149,11 @@ public final class FullClusterPorts extends StalledClusterPorts {
     /** Those validators drop every envelope from now on. */
     public void setCensors(IntPredicate isCensor) {
         this.isCensor = isCensor;
+    }
+
+    /** Those validators answer no status call and no Submit request from now on. */
+    public void setFrozen(IntPredicate isFrozen) {
+        this.isFrozen = isFrozen;
     }
 
     /** Every validator states this with its credit. */
@@ -221,6 +227,9 @@ public final class FullClusterPorts extends StalledClusterPorts {
         return new GatewayConnection() {
             @Override
             public void requestStatus() {
+                if (isFrozen.test(validatorIndex)) {
+                    return;
+                }
                 if (getMillis() < connectedMillis) {
                     scheduleTask(connectedMillis - getMillis(), stalledConnection::requestStatus);
                 } else {
@@ -236,7 +245,7 @@ public final class FullClusterPorts extends StalledClusterPorts {
             @Override
             public void sendEnvelopes(List<Envelope> envelopes, CreditRequest creditRequest) {
                 requestCount += envelopes.isEmpty() ? 0 : 1;
-                if (isStarting) {
+                if (isStarting || isFrozen.test(validatorIndex)) {
                     return;
                 }
                 if (knowsCredit) {

@@ -67,6 +67,23 @@ class AdmissionTest {
         assertThat(ports.getOverdraftCost()).isZero();
     }
 
+    @Test
+    void refusesNothingInAPauseBecauseOfWhatFrozenValidatorsStatedEarlier() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        submitInstructions(gateway, 10);
+        runFor(1000);
+        ports.setFrozen(validatorIndex -> validatorIndex > 0);
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(10_000);
+
+        ports.setCapacity(0);
+        submitSteadily(gateway, 100);
+        ports.setSupplies(validatorIndex -> Supply.SCARCE);
+        submitSteadily(gateway, 4000);
+
+        assertThat(gateway.getStatistics().refusedCount()).isEqualTo(10);
+    }
+
     /** A withdrawn envelope is no receipt, so the growing backlog shows no overload. */
     @Test
     void refusesNothingWhileTheApplicationCancelsDuringAPause() {

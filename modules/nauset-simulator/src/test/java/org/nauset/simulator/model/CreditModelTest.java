@@ -3,7 +3,10 @@ package org.nauset.simulator.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +107,34 @@ class CreditModelTest {
         assertLatencyWithoutRefusal(
                 runScenario(Incident.HEAVY_BURST, ModelVariation.NONE.withCall(Call.DURABLE_SUBMIT)),
                 PROMISED_P99_MILLIS);
+    }
+
+    /** Gateways that left every validator with a shortage had a mean of 4.7 s, and refused payments with one of these seeds. */
+    @Test
+    void busyOrderedGatewaysDrainTheBacklogOfAPauseWithoutARefusal() {
+        List<Summary> summaries = LongStream.rangeClosed(1, 8)
+                .mapToObj(seed -> runBusyGateways(seed, 100))
+                .toList();
+
+        assertThat(summaries).allMatch(summary -> summary.refusedCount() == 0 && summary.unfinishedCount() == 0);
+        assertThat(summaries.stream().collect(Collectors.averagingLong(Summary::settledP99Millis)))
+                .isLessThan(4000);
+    }
+
+    /** They need half of the capacity. Those that share a validator drain too slowly, and it states an overload after 12 s. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void busyOrderedGatewaysDrainTheBacklogOfAPauseInSlowRounds() {
+        assertThat(LongStream.rangeClosed(1, 4).mapToObj(seed -> runBusyGateways(seed, 140)))
+                .allMatch(summary -> summary.refusedCount() == 0);
+    }
+
+    private static Summary runBusyGateways(long seed, int roundMillis) {
+        return ModelCluster.runScenario(
+                new ModelScenario(Incident.PAUSE_WITH_BUSY_GATEWAYS, Network.ATLANTIC, 4, 1, true, true, seed)
+                        .withVariation(ModelVariation.NONE
+                                .withCall(Call.SUBMIT)
+                                .withRounds(new ModelVariation.Rounds(0, roundMillis, 0))));
     }
 
     private static void assertLatencyWithoutRefusal(Summary summary, long maxWindowMillis) {

@@ -43,6 +43,8 @@ final class ModelCluster {
     private static final int MAX_ROUND_BYTES = 10 << 20;
 
     private static final int MAX_ROUND_INSTRUCTIONS = 1 << 17;
+    /** About 33 instructions. */
+    private static final int BUSY_GATEWAY_UNIT_BYTES = 10_240;
     /** Processor milliseconds at every validator. */
     private static final double ROUND_COST_PER_VALIDATOR = 1.25;
 
@@ -175,7 +177,8 @@ final class ModelCluster {
             case SILENT_CENSOR, CENSOR_WITH_FALSE_REPORTS ->
                 validators.subList(0, faultBound).forEach(validator -> validator.setBehavior(incident));
             case BRIEF_FREEZE -> interruptValidators(faultBound, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
-            case PAUSE -> interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
+            case PAUSE, PAUSE_WITH_BUSY_GATEWAYS ->
+                interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case POWER_LOSS, COLD_START, POWER_LOSS_WITH_WARM_UP, COLD_START_WITH_WARM_UP ->
                 interruptValidators(validators.size(), Incident.KILL, scenario.getOutageMillis());
             case HALF_LOAD -> validators.get(0).setBehavior(Incident.KILL);
@@ -308,7 +311,9 @@ final class ModelCluster {
     private static Genesis createGenesis(ModelScenario scenario) {
         int validatorCount = scenario.validatorCount();
         ProtocolParameters defaults = ProtocolParameters.createDefaults(validatorCount);
-        int maxUnitBytes = MAX_ROUND_BYTES / validatorCount / scenario.scale();
+        int maxUnitBytes = scenario.hasBusyGateways()
+                ? BUSY_GATEWAY_UNIT_BYTES
+                : MAX_ROUND_BYTES / validatorCount / scenario.scale();
         ProtocolParameters parameters = new ProtocolParameters(
                 PAYLOAD_BYTES,
                 maxUnitBytes - Integer.BYTES,

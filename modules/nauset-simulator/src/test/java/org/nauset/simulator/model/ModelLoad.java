@@ -11,6 +11,7 @@ import org.nauset.simulator.model.ModelScenario.Incident;
 final class ModelLoad {
     private static final int GATEWAY_COUNT = 9000;
     private static final double STANDARD_RATE = 40_000;
+    private static final double BUSY_GATEWAY_RATE = 120;
     /** What the members within their share add in a burst. */
     private static final double LIGHT_BURST_RATE = 70_000;
     /** The busiest gateways are never ordered, because they need more than one validator. */
@@ -26,15 +27,18 @@ final class ModelLoad {
     ModelLoad(ModelCluster cluster) {
         this.cluster = cluster;
         scenario = cluster.scenario;
-        cumulativeRates = new double[GATEWAY_COUNT / scenario.scale()];
+        cumulativeRates =
+                new double[scenario.hasBusyGateways() ? scenario.validatorCount() : GATEWAY_COUNT / scenario.scale()];
         for (int index = 0; index < cumulativeRates.length; index++) {
             gateways.add(new ModelGateway(
                     cluster,
                     index,
                     index % scenario.validatorCount(),
-                    scenario.isOrdered() && index >= UNORDERED_COUNT));
+                    scenario.isOrdered() && (index >= UNORDERED_COUNT || scenario.hasBusyGateways())));
         }
-        if (scenario.incident() == Incident.HALF_LOAD) {
+        if (scenario.hasBusyGateways()) {
+            assignRates(memberIndex -> memberIndex, group -> BUSY_GATEWAY_RATE);
+        } else if (scenario.incident() == Incident.HALF_LOAD) {
             assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);
         } else {
             assignRates(memberIndex -> 0, group -> STANDARD_RATE);

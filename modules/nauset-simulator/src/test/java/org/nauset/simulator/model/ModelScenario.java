@@ -159,6 +159,8 @@ record ModelScenario(
         FREEZE_WITH_SLOW_HOSTS,
         /** f + 1 validators freeze for PAUSE_MILLIS. */
         PAUSE,
+        /** As PAUSE, with small units and one busy gateway per member. The variation's rounds apply from the start. */
+        PAUSE_WITH_BUSY_GATEWAYS,
         /** Every validator is down for PAUSE_MILLIS, and then starts. */
         POWER_LOSS,
         /** As POWER_LOSS, and the gateways start during it. */
@@ -211,6 +213,10 @@ record ModelScenario(
         return isBurst() ? Math.max(0, Math.min(400, (nowMillis - ONSET_MILLIS) / 2)) : 0;
     }
 
+    boolean hasBusyGateways() {
+        return incident == Incident.PAUSE_WITH_BUSY_GATEWAYS;
+    }
+
     /** Per unit. Busy hosts check signatures slowly, and then choose this limit. */
     int getSignatureBudget() {
         return isBurst() ? 140 / scale : 512;
@@ -253,7 +259,7 @@ record ModelScenario(
     int getSettledMillis() {
         return ONSET_MILLIS
                 + switch (incident) {
-                    case PAUSE -> PAUSE_MILLIS + 3000;
+                    case PAUSE, PAUSE_WITH_BUSY_GATEWAYS -> PAUSE_MILLIS + 3000;
                     case POWER_LOSS, POWER_LOSS_WITH_WARM_UP -> getOutageMillis() + 5000;
                     case COLD_START, COLD_START_WITH_WARM_UP -> getOutageMillis();
                     default -> 10_000;
@@ -262,7 +268,8 @@ record ModelScenario(
 
     /** The duration of a round while processors have time to spare. */
     int getRoundMillis(long nowMillis) {
-        if (nowMillis >= ONSET_MILLIS && variation.rounds().incidentMillis() > 0) {
+        if ((nowMillis >= ONSET_MILLIS || hasBusyGateways())
+                && variation.rounds().incidentMillis() > 0) {
             return variation.rounds().incidentMillis();
         }
         int settledMillis = nowMillis < ONSET_MILLIS

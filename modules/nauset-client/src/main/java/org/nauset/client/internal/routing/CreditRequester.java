@@ -40,6 +40,9 @@ final class CreditRequester {
 
     private long sendMillis = ClusterTiming.DISTANT_PAST;
 
+    /** What waited for a link after the last step. */
+    private long backlogCost;
+
     CreditRequester(LinkPool pool, OverloadMonitor overload, RandomGenerator random, long startMillis) {
         this.startMillis = startMillis;
         this.pool = pool;
@@ -54,6 +57,13 @@ final class CreditRequester {
 
     void recordSend(long nowMillis) {
         sendMillis = nowMillis;
+    }
+
+    /** The cost per second at which the backlog shrinks so quickly that another link would gain little. */
+    long computeSufficientRate(long nowMillis) {
+        return (long) Math.max(
+                FlowParameters.DRAIN_RATE_FACTOR * recentCost.getSum(nowMillis) * 1000 / LOOKAHEAD_MILLIS,
+                backlogCost * 1000.0 / FlowParameters.DRAIN_MILLIS);
     }
 
     /** A surge of many gateways exhausts the validators before any statement or block can show it. */
@@ -116,6 +126,7 @@ final class CreditRequester {
             @Nullable Link primary,
             long batchMillis,
             long nowMillis) {
+        backlogCost = waitingCost;
         List<Link> candidates = new ArrayList<>(0);
         int openCount = 0;
         for (Link link : pool.getLinks()) {

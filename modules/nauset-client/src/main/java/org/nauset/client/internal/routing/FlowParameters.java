@@ -59,6 +59,12 @@ public final class FlowParameters {
     /** A failover starts to reduce a backlog within this time, so one that grows for longer is an overload. */
     static final long BACKLOG_GROWTH_MILLIS = 3500;
 
+    /** An ordered gateway stays on a link that takes this multiple of its arrivals, and its backlog within DRAIN_MILLIS. */
+    static final double DRAIN_RATE_FACTOR = 1.5;
+
+    /** Half of the time that validators allow for the backlog of a pause. */
+    static final long DRAIN_MILLIS = 6000;
+
     /** Under overload a gateway keeps this much of its receipt rate in flight. */
     static final long OVERLOAD_LATENCY_MILLIS = 2000;
 

@@ -264,7 +264,8 @@ final class LinkSelector {
 
     /**
      * An ordered gateway cannot overflow, so a validator that grants it little could hold it for ever. Leaving costs a latency, whose
-     * backlog exhausts the next link's credit for a while, so each link first gets a timeout.
+     * backlog exhausts the next link's credit for a while, so each link first gets a timeout. A link that drains the backlog keeps the
+     * gateway: after a pause, every validator that has a busy gateway is short of credit, so all would move for ever.
      */
     private void leaveIfOthersHaveCredit(Link link, SendHistory envelope, long nowMillis) {
         if (nowMillis - Math.max(envelope.startMillis, runStartMillis) >= timing.getTimeoutMillis()
@@ -272,7 +273,9 @@ final class LinkSelector {
                                 && requester.checkCredit(other, envelope, nowMillis)
                                 && other.credit.isStanding())
                         != null
-                && !link.credit.isStanding()) {
+                && !link.credit.isStanding()
+                && link.window.getInFlightBytes() * 1000
+                        <= requester.computeSufficientRate(nowMillis) * timing.getLatencyMillis()) {
             link.window.extendPause(nowMillis + 2 * timing.getTimeoutMillis());
             pool.addPenalty(link, nowMillis);
             leaveLink(link);

@@ -73,6 +73,11 @@ final class OverloadMonitor {
      * @param waitedMillis how long the next instruction has waited for a link, or -1 if none waits
      */
     void reviewClaims(LinkPool pool, long waitedMillis, long nowMillis) {
+        for (Link link : pool.getLinks()) {
+            if (waitedMillis >= 0 && needsConfirmation(link, nowMillis)) {
+                link.requestStatus(nowMillis);
+            }
+        }
         if (waitedMillis >= 0
                 && (isOverloaded(nowMillis)
                         || (hasWaitedForLinks(pool, waitedMillis) && !hasRefutation(pool, nowMillis)))
@@ -98,14 +103,14 @@ final class OverloadMonitor {
     }
 
     /**
-     * Whether at least two links state such a supply, and more than state another. Lagging ones do not count. Faulty ones count only
+     * Whether at least two links state such a supply, and more than state another. Lagging and unconfirmed ones do not count. Faulty ones count only
      * in favor, because an overload makes honest links look faulty, and a censor states standing credit.
      */
-    static boolean hasMajority(LinkPool pool, Predicate<Credit.Supply> filter, long nowMillis) {
+    private boolean hasMajority(LinkPool pool, Predicate<Credit.Supply> filter, long nowMillis) {
         int matchCount = 0;
         int otherCount = 0;
         for (Link link : pool.getLinks()) {
-            Credit.Supply supply = link.credit.isLagging(nowMillis)
+            Credit.Supply supply = link.credit.isLagging(nowMillis) || needsConfirmation(link, nowMillis)
                     ? null
                     : link.credit.findStatement(nowMillis - CLAIM_VALIDITY_MILLIS);
             if (supply != null && filter.test(supply)) {
@@ -115,6 +120,18 @@ final class OverloadMonitor {
             }
         }
         return matchCount >= Math.min(2, pool.getLinks().size()) && matchCount > otherCount;
+    }
+
+    /**
+     * An open request keeps an old claim valid, but a frozen validator cannot withdraw it. So it starts an overload only if that validator
+     * has answered a recent status call.
+     */
+    private boolean needsConfirmation(Link link, long nowMillis) {
+        long minMillis = nowMillis - CLAIM_VALIDITY_MILLIS;
+        return !isOverloaded(nowMillis)
+                && link.credit.isOlderThan(minMillis)
+                && link.credit.findStatement(minMillis) == Credit.Supply.OVERLOADED
+                && (link.isAwaitingStatus() || link.getStatusRequestMillis() < minMillis);
     }
 
     /**

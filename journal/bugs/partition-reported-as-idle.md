@@ -11,3 +11,14 @@
 **Test.** `EntryReaderTest.reportsAnIdleClusterOnlyWhileItsCheckpointsAdvance`, which failed without the fix.
 
 **Cost.** A new reader reports an error, not an idle cluster, until it has seen a second checkpoint.
+
+## Later: an old checkpoint that arrived late counted as progress
+
+**Found by** an independent test, on real processes. Two of four validators returned at different heights, and the HTTP reader served empty pages for 5 s and was ready for 10 s.
+
+**Fix.** In Java, TypeScript and the HTTP reader's `/readyz`, a higher checkpoint is no progress if block time has fallen 5 s behind the local time since the previous one arrived.
+Comparing it with the wall clock was rejected: a reader whose clock is ahead would never be ready.
+
+**Limit.** Two old checkpoints that arrive within 5 s of each other still count, for one timeout.
+
+**Tests.** `EntryReaderTest.takesNoOldCheckpointThatArrivesLateForAnIdleCluster` and its counterpart in `readers.test.ts` failed without the fix. Only the reproduction covers `/readyz`.

@@ -67,7 +67,8 @@ export class Follower {
   /** The index after the last buffered entry. */
   private endIndex: bigint;
   private newestHead: Head | undefined;
-  /** When newestHead was last replaced. The first one may have any age. */
+  private headArrivalMillis = -Infinity;
+  /** When newestHead was last replaced by one that may be recent. The first one may have any age. */
   private advanceMillis = -Infinity;
   /** That of the query for startHeight. */
   private startScope: AbortController | undefined;
@@ -153,7 +154,13 @@ export class Follower {
 
   private recordHead({ header, endIndex }: Head): void {
     if (!this.signal.aborted && header.height > (this.newestHead?.header.height ?? 0n)) {
-      this.advanceMillis = this.newestHead === undefined ? -Infinity : this.cluster.clock.getMillis();
+      const nowMillis = this.cluster.clock.getMillis();
+      const gainMillis = Number(header.timestampMillis - (this.newestHead?.header.timestampMillis ?? 0n));
+      // The previous head existed at its arrival, so this one is at least as old as block time has fallen behind since.
+      if (nowMillis - this.headArrivalMillis - gainMillis < HEAD_TIMEOUT_MILLIS) {
+        this.advanceMillis = nowMillis;
+      }
+      this.headArrivalMillis = nowMillis;
       this.newestHead = { header, endIndex };
     }
     this.notifier.notifyAll();

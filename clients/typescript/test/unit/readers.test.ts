@@ -179,6 +179,19 @@ for (const [readerName, openReader] of Object.entries(READERS)) {
     assert.match(reader.getLastError()!.message, /^UNAVAILABLE: no connected validator/);
   });
 
+  test(`${readerName} takes no old head that arrives late for an idle cluster`, async (context) => {
+    const cluster = new FakeCluster(context);
+    const reader = openReader(cluster, 0n);
+    await cluster.waitForResult(reader.readBlock());
+    cluster.isPaused = true;
+    const oldMillis = cluster.getBlockTime() + 1;
+    while ((await cluster.waitForResult(reader.readBlock(10_000))) !== undefined);
+    cluster.ledger.addBlock(oldMillis);
+    assert.notEqual(await cluster.waitForResult(reader.readBlock(10_000)), undefined);
+    assert.equal(await cluster.waitForResult(reader.readBlock(100)), undefined);
+    assert.match(String(reader.getLastError()), /UNAVAILABLE: no connected validator/);
+  });
+
   test(`${readerName} reports a revocation that f + 1 validators claim`, async (context) => {
     const cluster = new FakeCluster(context);
     cluster.setAllFaults({ errorCodes: { "*": "REVOKED" } });

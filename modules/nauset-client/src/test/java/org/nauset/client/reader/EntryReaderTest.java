@@ -125,6 +125,26 @@ class EntryReaderTest {
         }
     }
 
+    /** As when a restarted validator shows the last block of a stopped cluster. */
+    @Test
+    void takesNoOldCheckpointThatArrivesLateForAnIdleCluster() {
+        cluster.getLedger().certifiesEmptyBlocks = true;
+        try (EntryReader reader = EntryReader.open(cluster.getContext(), cluster.getReaderCredentials(), 20)) {
+            FakeCluster.waitUntil(() -> reader.readBlock(Duration.ZERO) == null && reader.getLastError() == null);
+            cluster.getLedger().certifiesEmptyBlocks = false;
+            FakeCluster.waitUntil(() -> reader.readBlock(Duration.ZERO) == null && reader.getLastError() != null);
+
+            cluster.getLedger().clockOffsetMillis = -60_000;
+            cluster.orderInstruction(0, Attributes.NONE);
+
+            assertThat(reader.readBlock(FakeCluster.TIMEOUT)).isNotNull();
+            for (int pollIndex = 0; pollIndex < 20; pollIndex++) {
+                assertThat(reader.readBlock(Duration.ofMillis(100))).isNull();
+                assertThat(reader.getLastError()).isNotNull();
+            }
+        }
+    }
+
     @Test
     void refusesAPositionBeyondTheEndForGood() {
         cluster.getLedger().certifiesEmptyBlocks = true;

@@ -26,6 +26,7 @@ import org.nauset.http.server.HttpService;
 import org.nauset.metrics.MetricRegistry;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockTimes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.sealing.Keyring;
 
@@ -34,8 +35,8 @@ public final class ReaderService implements HttpService, AutoCloseable {
     private static final long MAINTENANCE_INTERVAL_MILLIS = 250;
     private static final List<String> METHODS = List.of("GET");
 
-    /** @param advanceNanos when header replaced a lower one; null for the first, which may have any age */
-    private record Progress(BlockHeader header, @Nullable Long advanceNanos) {}
+    /** @param isRecent false for the first header, which may have any age, and for one that was provably old at its arrival */
+    private record Progress(BlockHeader header, long arrivalNanos, boolean isRecent) {}
 
     private final FeedLimits limits;
     private final ClusterWatcher watcher;
@@ -119,8 +120,7 @@ public final class ReaderService implements HttpService, AutoCloseable {
                     "unavailable: no validator has sent a checkpoint; none is reachable, or the key is not enrolled");
         }
         Duration timeout = limits.progressTimeout();
-        boolean isReady =
-                newest.advanceNanos() != null && System.nanoTime() - newest.advanceNanos() < timeout.toNanos();
+        boolean isReady = newest.isRecent() && System.nanoTime() - newest.arrivalNanos() < timeout.toNanos();
         return new Health(
                 true,
                 isReady,
@@ -167,7 +167,12 @@ public final class ReaderService implements HttpService, AutoCloseable {
         Progress previous = progress;
         if (header != null
                 && (previous == null || header.height() > previous.header().height())) {
-            progress = new Progress(header, previous == null ? null : System.nanoTime());
+            long nowNanos = System.nanoTime();
+            boolean isRecent = previous != null
+                    && BlockTimes.mayBeRecent(
+                            TimeUnit.NANOSECONDS.toMillis(nowNanos - previous.arrivalNanos()),
+                            header.timestampMillis() - previous.header().timestampMillis());
+            progress = new Progress(header, nowNanos, isRecent);
         }
     }
 }

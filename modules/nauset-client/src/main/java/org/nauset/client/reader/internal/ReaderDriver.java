@@ -28,6 +28,7 @@ import org.nauset.client.reader.ReaderStatistics;
 import org.nauset.protocol.api.CallerRole;
 import org.nauset.protocol.block.BlockAgeLimit;
 import org.nauset.protocol.block.BlockHeader;
+import org.nauset.protocol.block.BlockTimes;
 import org.nauset.protocol.block.Checkpoint;
 import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.MalformedException;
@@ -43,9 +44,6 @@ public final class ReaderDriver implements AutoCloseable {
     private static final long TICK_MILLIS = 25;
     /** Covers a TLS handshake between continents in a JVM that has just started. */
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
-
-    /** An idle cluster with a quorum certifies two blocks per second. */
-    private static final long CHECKPOINT_TIMEOUT_MILLIS = 5000;
 
     /** The newest verified status, which may be that of a block that adds nothing. */
     private record Tip(long height, long endPosition, long timestampMillis) {
@@ -88,8 +86,10 @@ public final class ReaderDriver implements AutoCloseable {
 
     private volatile Tip tip = Tip.NONE;
 
-    /** When tip was last replaced. The first one may have any age. */
-    private volatile long advanceMillis = -CHECKPOINT_TIMEOUT_MILLIS;
+    private long tipArrivalMillis;
+
+    /** When tip was last replaced by one that may be recent. The first one may have any age. */
+    private volatile long advanceMillis = -BlockTimes.CHECKPOINT_TIMEOUT_MILLIS;
 
     private final BlockAgeLimit blockAgeLimit = new BlockAgeLimit();
 
@@ -244,7 +244,7 @@ public final class ReaderDriver implements AutoCloseable {
 
     /** False if the cluster has stopped, or the reader reaches only validators that are cut off from it. */
     private boolean hasRecentCheckpoint() {
-        return getNowMillis() - advanceMillis < CHECKPOINT_TIMEOUT_MILLIS;
+        return getNowMillis() - advanceMillis < BlockTimes.CHECKPOINT_TIMEOUT_MILLIS;
     }
 
     /** The checkpoints of an observer that is catching up advance too, and no other server can show newer ones. */
@@ -389,10 +389,13 @@ public final class ReaderDriver implements AutoCloseable {
             BlockHeader header = checkpoint.header();
             if (tip.isBelow(header, status.endPosition())) {
                 if (!tip.equals(Tip.NONE)) {
-                    advanceMillis = getNowMillis();
-                    blockAgeLimit.recordAdvance(
-                            header.height() - tip.height(), header.timestampMillis() - tip.timestampMillis());
+                    long gainMillis = header.timestampMillis() - tip.timestampMillis();
+                    if (BlockTimes.mayBeRecent(getNowMillis() - tipArrivalMillis, gainMillis)) {
+                        advanceMillis = getNowMillis();
+                    }
+                    blockAgeLimit.recordAdvance(header.height() - tip.height(), gainMillis);
                 }
+                tipArrivalMillis = getNowMillis();
                 blockAgeLimit.recordArrival(header.height() - tip.height(), getNowMillis());
                 tip = new Tip(header.height(), status.endPosition(), header.timestampMillis());
             }

@@ -115,4 +115,5 @@ Another model, which wrote none of these checks, read `git diff 970ee89 b6a7faf4
 | `VoteChecker`, where a link counts as a confirmation | Sound, because the first validator that links a unit is still checked. **Tightened:** a link counted for every variant of that creator and round, and now counts for its digest only. Votes still count by creator and round |
 | `LiarPayloadMonitor` | New, so nothing is weaker. It stays as loose as described above |
 | `scenarios/README.md` | Only additions. No scenario of release 0.4.0 has changed |
+| The upgrade from 0.1.0 | **CI runs it whole again.** It passed in 1,167 s on two cores of a busy machine. CI took about 25 of its 90 minutes with the short form, and runs three jobs at once |
 | `lyingProxiesKeepThePromise` | **Its assertion that the liars were proxies is back,** and passes. The harness now observes deliveries to liars, without which the original assertion cannot have passed either |

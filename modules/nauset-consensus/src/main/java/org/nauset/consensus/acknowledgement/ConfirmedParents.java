@@ -163,6 +163,8 @@ public final class ConfirmedParents implements ParentPolicy {
         }
         if (creator == context.getOwnIndex()) {
             skippedUnits.recordOwnUnit(unit, mode::recordSkippedUnits);
+        } else if (isLagging() && skippedUnits.recordUnitDuringLag(unit)) {
+            mode.recordWithheldUnits(creator);
         }
         if (limits.isSmall(cost) || unit.isCertified()) {
             linkableUnits.addUnit(state);
@@ -328,7 +330,7 @@ public final class ConfirmedParents implements ParentPolicy {
         }
     }
 
-    /** A lagging validator admits many rounds at once, and its links come too late to matter. */
+    /** A lagging validator admits many rounds at once, so only {@link SkippedUnits} bounds what it releases. */
     private void paceIfUnenforced(UnitVote vote) {
         if (mode.isEnforced(vote.getReference())) {
             if (vote.isUnenforced && !payloads.isExpected(vote.state.unit.getSignedHeader(), vote.stagedDigest)) {

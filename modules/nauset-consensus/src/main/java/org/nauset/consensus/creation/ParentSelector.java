@@ -168,6 +168,8 @@ public final class ParentSelector {
         long activeCount = IntStream.range(0, linkedRounds.length)
                 .filter(isFaulty.or(isWithholding).negate())
                 .filter(creator -> graph.getNewestRound(creator) == round - 1 || graph.countUnits(round, creator) > 0)
+                .filter(creator -> linkableUnits.findParent(round - 1, creator) != null
+                        || linkableUnits.findParent(round, creator) != null)
                 .filter(creator -> creator == context.getOwnIndex()
                         || context.ports().network().getSendCapacityBytes(creator) > 0)
                 .count();

@@ -151,6 +151,12 @@ public final class StagingMode {
         recordSuspect(creator);
     }
 
+    /** While this validator lags, it has got a full unit's worth of the payloads of creator that its peers have not linked. */
+    public void recordWithheldUnits(int creator) {
+        recordSkippedUnits(creator);
+        withheldRounds[creator] = Math.max(withheldRounds[creator], getReachedRound());
+    }
+
     /** A unit of creator was part of that excess, so it gets no grace round. */
     public void recordSuspect(int creator) {
         excessRounds[creator] = getReachedRound();

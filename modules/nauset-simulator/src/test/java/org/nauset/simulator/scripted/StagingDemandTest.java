@@ -2,6 +2,7 @@ package org.nauset.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -11,10 +12,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nauset.consensus.message.PeerStatus;
 import org.nauset.consensus.message.StagingDemand;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.WithholdingReport;
 import org.nauset.consensus.port.CoreStatus;
+import org.nauset.protocol.block.CertifiedBlock;
 import org.nauset.protocol.encoding.Bytes;
 import org.nauset.protocol.encoding.Digest;
 import org.nauset.protocol.unit.Unit;
@@ -211,6 +214,39 @@ class StagingDemandTest {
         cluster.runByteLoad(500, 4000, List.of(6));
 
         assertThat(demandingIndexes).containsAll(HONEST_INDEXES);
+    }
+
+    /** Validator 0 gets only the statuses for 30 rounds. It then gets those rounds, and a chain of nearly full units that no peer has. */
+    @Test
+    void chainThatReachesOnlyALaggingValidatorIsNotOrdered() {
+        startCluster(script -> {
+            script.maxUnitBytes = 65 << 10;
+            script.validatorCount = 10;
+            script.byzantineIndexes = List.of(9);
+        });
+        ByzantinePeer liar = cluster.getByzantinePeer(9);
+        Bytes payload = UnitPayload.encode(List.of(cluster.signInstructions(
+                0, Collections.nCopies(60, "x".repeat(1000)).toArray(String[]::new))));
+        cluster.waitForHeight(5);
+        long firstRound = cluster.getStatus(0).quorumRound() + 1;
+        long endMillis = cluster.simulation.getContext().getNowMicros() / 1000 + 1600;
+        cluster.delayDeliveries(delivery -> delivery.recipient() == 0 && !(delivery.message() instanceof PeerStatus)
+                ? Math.max(0, endMillis - cluster.simulation.getContext().getNowMicros() / 1000)
+                : 0);
+        List<UnitMessage> chain = new ArrayList<>();
+        for (long round = firstRound; round < firstRound + 20; round++) {
+            long parentRound = round - 1;
+            cluster.waitUntil("round=" + parentRound, () -> cluster.getStatus(1).quorumRound() > parentRound);
+            chain.add(liar.signUnit(round, payload));
+            liar.recordUnit(chain.getLast());
+            liar.network.send(0, chain.getLast());
+        }
+
+        cluster.runFor(2000);
+
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(20);
+        assertThat(chain.stream().filter(unit -> ScriptedCluster.findOrderingHeight(blocks, unit) > 0))
+                .hasSizeLessThanOrEqualTo(5);
     }
 
     @Test

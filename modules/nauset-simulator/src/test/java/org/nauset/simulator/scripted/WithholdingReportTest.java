@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,13 +14,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nauset.consensus.message.UnitMessage;
 import org.nauset.consensus.message.WithholdingReport;
+import org.nauset.protocol.encoding.Bytes;
+import org.nauset.protocol.unit.UnitPayload;
 import org.nauset.protocol.unit.UnitReference;
 
 /** Validator 6 sends each of its units to only one peer. */
 class WithholdingReportTest {
     private static final int CREATOR = 6;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(script -> script.validatorCount = 7);
+    private ScriptedCluster cluster = new ScriptedCluster(script -> script.validatorCount = 7);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 1000})
@@ -74,6 +77,37 @@ class WithholdingReportTest {
         cluster.runFor(2000);
 
         assertThat(cluster.getReportedHeight()).isGreaterThan(height + 8);
+    }
+
+    /** Validator 6 delivers again, and stays reported for eight units. Validator 5 sends one in every round, but they descend from one without a confirmation. */
+    @Test
+    void quorumThatNeedsAReportedCreatorDoesNotWaitForUnlinkableUnits() {
+        cluster = new ScriptedCluster(script -> {
+            script.validatorCount = 7;
+            script.byzantineIndexes = List.of(5);
+            script.demandsStaging = true;
+        });
+        ByzantinePeer liar = cluster.getByzantinePeer(5);
+        withholdUnits(_ -> 0);
+        cluster.runFor(1000);
+        long firstRound = cluster.pauseRounds() + 1;
+        cluster.stopValidator(4);
+        cluster.dropDeliveries(_ -> false);
+        Bytes largePayload = UnitPayload.encode(List.of(cluster.signInstructions(
+                0, Collections.nCopies(10, "x".repeat(1000)).toArray(String[]::new))));
+        cluster.resumeRounds();
+        long startMicros = cluster.simulation.getContext().getNowMicros();
+
+        for (long round = firstRound; round < firstRound + 8; round++) {
+            UnitMessage unit = liar.signUnit(round, round == firstRound ? largePayload : Bytes.EMPTY);
+            liar.recordUnit(unit);
+            liar.network.broadcast(new UnitMessage(List.of(), unit.unit()));
+            long signedRound = round;
+            cluster.waitUntilAll("round=" + round, status -> status.lastSignedRound() >= signedRound);
+            cluster.runFor(10);
+        }
+
+        assertThat(cluster.simulation.getContext().getNowMicros() - startMicros).isLessThan(3_000_000);
     }
 
     @Test

@@ -266,3 +266,41 @@ Build `4a127bb0` with inline 2, 40 s of load and a drain of 30 s, in this order 
 
 **Questions,** which need 64 to 150 hosts. Does every honest order agree after 21 mixed liars and a power loss of all? How do three runs each of T3, mixed lies, 60 KB to three and silent censors differ?
 What are the figures of this release for the targets that it has never run: `global`, 150 validators with the final gateways, frozen validators, T12, T15 with unlimited load hosts, T16 and T17? Do 30,000 new seeds and the planted bugs pass?
+
+Two clusters of 64 four-core and 12 eight-core hosts ran side by side, with the method above and the build `b9f098ec`. Only the validators' links were limited. T17 had all 24 load hosts and 60 s of warm-up.
+The runs of 150 validators used 138 four-core and 12 eight-core hosts. No compared orders conflicted, and no instruction was unfinished. *Lag* is the load generators' p99, and in parentheses the part of it in the client library.
+
+| Scenario | p50 | p99 | Window | Settled | Refused | Steal | Orders | Lag | Note |
+|---|---|---|---|---|---|---|---|---|---|
+| T1 | 382 | 610 | 698 | | 0 | 1.6 | 64 | 3 | 1.48 cores |
+| T3, killed | 1,779 | | **15,535** | 9,287 | 33 | 0.5 | 43 | 276 (267) | A needed validator had started 17 s late, because its host was still running seeds. It had not yet voted at the kill |
+| | 974 | | 1,723 | 1,691 | 0 | 1.8 | 43 | 25 | |
+| | 640 | | 993 | 874 | 0 | 0.7 | 43 | 8 | |
+| T3, frozen | 636 | | 1,518 | 855 | 0 | 0.5 | 43 | 5 | |
+| T4 | 857 | | 1,378 | 1,351 | 0 | 1.7 | 43 | 2 | |
+| Silent censors | 773 | | 2,157 | 1,331 | 0 | 1.2 | 43 | 3 | |
+| | 718 | | 1,687 | 1,026 | 0 | 0.9 | 43 | 12 | |
+| | 1,032 | | 2,367 | 1,700 | 0 | 1.8 | 43 | 2 | |
+| 60 KB to 3 | 1,332 | | **3,465** | 2,023 | 0 | 1.6 | 43 | 15 | |
+| | 1,109 | | **3,065** | 1,853 | 0 | 0.9 | 43 | 46 | |
+| | 1,144 | | **5,091** | 1,806 | 0 | 0.7 | 43 | 94 | |
+| Mixed lies | 1,198 | | **5,607** | 1,835 | 0 | 1.1 | 43 | 60 | |
+| | 1,105 | | **6,239** | 1,478 | 0 | 0.8 | 43 | 19 | |
+| | 1,431 | | **7,243** | 2,715 | 39 | 1.4 | 43 | 54 | Readers lagged by at most 2.0 s in the three runs |
+| Mixed lies, then a power loss of all | 2,409 | | **31,359** | | 394,768 | 1.1 | 43 | 111 (87) | Heap 985 MiB. A [second stall](bugs/rounds-waited-for-unlinkable-units.md) began 33 s after the power had returned |
+| T7 | 631 | 944 | 978 | | 0 | 1.5 | 150 | 2 | 1.79 cores |
+| T7, 49 mixed liars | 2,075 | | **18,271** | 11,143 | 171,748 | 1.9 | 101 | 144 (69) | Heap 1,019 MiB. It had recovered after 21 s, and then stalled with the same symptoms as the run above |
+| T11, 22 frozen for 5 s | | | 9,367 | | 0 | 0.9 | 64 | 190 (171) | **5.3 s** for the instructions of 2 s after the resumption, and under 3 s from 5 s after it |
+| T12, files | 612 | 1,257 | 1,547 | | 0 | 1.5 | 64 | 5 | |
+| T12, all gateways restart | 367 | 1,637 | 2,167 | 458 | **631** | 0.9 | 64 | 9 | The refusals were in the two seconds of the restart |
+| T15, 300 Mbit/s | 609 | **1,325** | 1,479 | | 0 | 1.5 | 64 | 4 | So the third series' 7.7 s came from the load hosts' limit, or from those hosts |
+| T16, unlimited links | 1,092 | **2,012** | 2,295 | | **71** | 0.4 | 58 | 8 | Seven hosts were stopped before they had written their reports |
+| T17 | 427 | 654 | 770 | | 0 | 0.8 | 64 | 9 | A key block for each payment; 7% above T1. The inboxes' lag was not evaluated |
+| T18 | 400 | | 1,039 | 807 | 0 | 0.8 | 43 | 5 | The host with 1.5 cores did not lag |
+
+**The pause.** Release 0.4.0 had 1.3 s from 3 s after the resumption, on other hosts; this run had 4.3 s there. The first block came 1 s after the resumption, beside 1,848 new connections. The backlog exceeded the pacer, so validators
+demanded staging. For 7 s the rounds then ran at 2 to 8 a second instead of 16, while the median host used about 3 cores. It was not run in version 4, so the share of staging is unknown.
+
+**The late validator** in the first run of T3 used all four cores from its start. It first signed 5 s after the kill, and the rounds then ran at 3 to 9 a second for 20 s. That is the known miss of a needed validator that lags.
+
+**Seeds.** Of 30,400 new ones at `b9f098ec`, two failed, and each showed a bug: [73001854](bugs/new-demand-released-older-units.md) and [73025644](bugs/claimed-object-after-a-failed-request.md).

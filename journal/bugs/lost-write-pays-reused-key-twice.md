@@ -18,3 +18,15 @@
 Rows that release 0.4.0 has replaced have no tombstone.
 
 **Test.** `SqlJournalTest.replacedOutcomeThatReappearsIsNeitherReadNorExpired`. The finder's script passes on both databases.
+
+## The first fix missed removed rows
+
+A second independent test let the gateway remove the expired row before the key was reused, which leaves no tombstone. One lost heap page of PostgreSQL, or two pages of SQLite, brought it back in place of the new row.
+
+A tombstone per removed row would double the table. A check against the index of times misses PostgreSQL before its vacuum, and SQLite if that index's page is lost too.
+
+**Fix.** Rows are removed in the order of their times, so the header records the time below which none remains. A row with an earlier time is damage. A replay that writes an older row lowers that time again.
+
+**Cost.** 8 bytes in the header. If a removal stops within one millisecond's rows, those it has removed are covered only from the next removal on.
+
+**Test.** The same test, with `wasRemoved`.

@@ -104,7 +104,12 @@ final class CheckedJournal implements HeldJournal {
         pendingRows.writeChanges();
         earlierEntries.writeChanges();
         Bytes header = new JournalHeader(
-                        nextState, pendingRows.getTotals(), outcomes.getTotals(), openSequences.getTotals(), migration)
+                        nextState,
+                        pendingRows.getTotals(),
+                        outcomes.getTotals(),
+                        openSequences.getTotals(),
+                        migration,
+                        outcomes.getMinSortValue())
                 .toBytes();
         if (!header.equals(committedHeader) || store.hasChanges()) {
             JournalState.UnknownEntries unattributed =

@@ -15,16 +15,26 @@ import org.nauset.protocol.encoding.ByteReader;
 import org.nauset.protocol.encoding.ByteWriter;
 import org.nauset.protocol.encoding.Bytes;
 
-/** What each commit stores besides the rows. A stored format, which in format 3 ends after migration. */
+/**
+ * What each commit stores besides the rows. A stored format, which in format 3 ends after migration.
+ *
+ * @param minOutcomeMillis every outcome that was decided earlier has been removed
+ */
 record JournalHeader(
         JournalState state,
         Totals pendingTotals,
         Totals outcomeTotals,
         Totals openSequenceTotals,
-        MigrationState migration) {
+        MigrationState migration,
+        long minOutcomeMillis) {
     static JournalHeader createEmpty(JournalContext context) {
         return new JournalHeader(
-                context.createEmptyState(), Totals.EMPTY, Totals.EMPTY, Totals.EMPTY, new MigrationState());
+                context.createEmptyState(),
+                Totals.EMPTY,
+                Totals.EMPTY,
+                Totals.EMPTY,
+                new MigrationState(),
+                Long.MIN_VALUE);
     }
 
     static JournalHeader read(ByteReader reader) {
@@ -56,7 +66,8 @@ record JournalHeader(
                 pendingTotals,
                 outcomeTotals,
                 openSequenceTotals,
-                migration);
+                migration,
+                reader.getRemainingBytes() == 0 ? Long.MIN_VALUE : reader.readLong());
     }
 
     Bytes toBytes() {
@@ -74,7 +85,9 @@ record JournalHeader(
         Stream.of(state.skippedEntries(), state.unattributedEntries())
                 .filter(Objects::nonNull)
                 .forEach(entries -> writer.writeLong(entries.endOrdinal()));
-        return writer.writeList(state.prunedRanges(), JournalHeader::writeRange).toBytes();
+        return writer.writeList(state.prunedRanges(), JournalHeader::writeRange)
+                .writeLong(minOutcomeMillis)
+                .toBytes();
     }
 
     private static @Nullable UnknownEntries addEndOrdinal(

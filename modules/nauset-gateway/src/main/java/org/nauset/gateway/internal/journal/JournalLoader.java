@@ -69,6 +69,9 @@ final class JournalLoader {
             tables = JournalTables.rebuildTables(store, checker, context.minKeyCapacity());
             checker.clearDamage();
         }
+        if (tables.hasRecordedReceipts(header)) {
+            tables.outcomes().setMinSortValue(header.minOutcomeMillis());
+        }
         EarlierEntries earlierEntries = new EarlierEntries(
                 context.gatewayId(),
                 context.history(),

@@ -12,7 +12,7 @@ import org.nauset.protocol.encoding.Bytes;
 /** Computes one journal's checksums, and remembers damage until the instance has repaired it. For one thread. */
 public final class IntegrityChecker {
     private final Bytes journalIdentity;
-    /** Their checksums are right, but a later version has replaced them. */
+    /** Their checksums are right, but they were replaced or removed. */
     private final Set<StoredRow> outdatedRows = new HashSet<>();
 
     private @Nullable String damage;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -23,6 +24,9 @@ public final class OutcomeTable {
     private final IntegrityChecker checker;
     private final KeySums keySums;
 
+    /** No row has a lower one. That reveals a removed row which a lost write has brought back in place of its key's next use. */
+    private long minSortValue = Long.MIN_VALUE;
+
     /** Reads every key. The caller must compare {@link #getTotals} with the committed totals. */
     public OutcomeTable(RowStore store, IntegrityChecker checker, long expectedRowCount) throws JournalException {
         this.store = store;
@@ -34,6 +38,15 @@ public final class OutcomeTable {
     /** They cover the keys alone. */
     public Totals getTotals() {
         return keySums.getTotals();
+    }
+
+    public long getMinSortValue() {
+        return minSortValue;
+    }
+
+    /** Call before any other use, with the committed value. */
+    public void setMinSortValue(long minSortValue) {
+        this.minSortValue = minSortValue;
     }
 
     public StoredRow createRow(Bytes key, long decidedMillis, Bytes content) {
@@ -55,11 +68,16 @@ public final class OutcomeTable {
         }
         Map<Bytes, StoredRow> rowsByTombstoneKey = new LinkedHashMap<>();
         rows.values().forEach(row -> rowsByTombstoneKey.put(computeTombstoneKey(row), row));
-        rowsByTombstoneKey.keySet().retainAll(selectPresentKeys(List.copyOf(rowsByTombstoneKey.keySet())));
-        if (!rowsByTombstoneKey.isEmpty()) {
+        Set<Bytes> presentTombstoneKeys = selectPresentKeys(List.copyOf(rowsByTombstoneKey.keySet()));
+        List<StoredRow> outdatedRows = rowsByTombstoneKey.entrySet().stream()
+                .filter(entry -> presentTombstoneKeys.contains(entry.getKey())
+                        || entry.getValue().sortValue() < minSortValue)
+                .map(Map.Entry::getValue)
+                .toList();
+        if (!outdatedRows.isEmpty()) {
             JournalException damage =
-                    recordDamage("row_count=" + rowsByTombstoneKey.size() + " rows have an earlier version");
-            checker.recordOutdatedRows(rowsByTombstoneKey.values());
+                    recordDamage("row_count=" + outdatedRows.size() + " replaced or removed rows have returned");
+            checker.recordOutdatedRows(outdatedRows);
             throw damage;
         }
         return rows;
@@ -77,6 +95,7 @@ public final class OutcomeTable {
         List<StoredRow> replacingRows = new ArrayList<>();
         List<StoredRow> addedRows = new ArrayList<>();
         for (StoredRow row : rows) {
+            minSortValue = Math.min(minSortValue, row.sortValue());
             StoredRow stored = storedRows.get(row.key());
             (stored == null ? addedRows : replacingRows).add(row);
             if (stored != null && stored.checksum() != row.checksum()) {
@@ -100,13 +119,15 @@ public final class OutcomeTable {
     /** Removes at most maxCount rows that were decided before endMillis. */
     public void removeExpiredRows(long endMillis, int maxCount) throws JournalException {
         List<Bytes> keys = store.listExpiredKeys(endMillis, maxCount);
-        long expiredCount = findRows(keys).values().stream()
-                .filter(row -> row.sortValue() < endMillis)
-                .count();
-        if (expiredCount != keys.size()) {
+        LongSummaryStatistics expired = findRows(keys).values().stream()
+                .mapToLong(StoredRow::sortValue)
+                .filter(sortValue -> sortValue < endMillis)
+                .summaryStatistics();
+        if (expired.getCount() != keys.size()) {
             throw recordDamage("the index of decided_millis differs from the rows");
         }
         removeRows(keys);
+        minSortValue = Math.max(minSortValue, keys.size() < maxCount ? endMillis : expired.getMax());
     }
 
     /** A stored format. */

@@ -107,12 +107,21 @@ class SqlJournalTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "true, true"})
-    void replacedOutcomeThatReappearsIsNeitherReadNorExpired(boolean isRetaken, boolean isExpired) throws Exception {
+    @CsvSource({
+        "false, false, false",
+        "true, false, false",
+        "true, true, false",
+        "false, false, true",
+        "true, false, true",
+        "true, true, true"
+    })
+    void replacedOutcomeThatReappearsIsNeitherReadNorExpired(boolean isRetaken, boolean isExpired, boolean wasRemoved)
+            throws Exception {
         HeldJournal filled = fillJournal(port, outcomes, pendingRows);
         databases.executeSql(
                 "a", "CREATE TABLE earlier_rows AS SELECT * FROM nauset_key_outcomes WHERE decided_millis = 3");
         List<OutcomeRow> laterUse = List.of(createLaterUse(outcomes.get(3)));
+        filled.removeExpiredOutcomes(wasRemoved ? 4 : 0, 100);
         filled.putOutcomes(laterUse);
         filled.commitChanges(STATE);
         databases.executeSql("a", """
@@ -127,7 +136,7 @@ class SqlJournalTest {
                 .hasMessageContaining("the journal is damaged");
         HeldJournal repaired = retakeJournal(port);
         assertThat(repaired.getState()).isEqualTo(CONTEXT.createEmptyState());
-        assertThat(findOutcomes(repaired, outcomes)).hasSize(outcomes.size() - 1);
+        assertThat(findOutcomes(repaired, outcomes)).hasSize(outcomes.size() - (wasRemoved ? 4 : 1));
         repaired.putOutcomes(laterUse);
         assertThat(findOutcomes(repaired, laterUse)).isEqualTo(laterUse);
     }

@@ -28,3 +28,13 @@ Uploading it after 10 s, when it is published, was rejected: nothing deletes obj
 **Cost.** With `archive_url`, that takes 5 minutes after a removal, and lasts while the store fails.
 
 **Test.** `lastBlocksOfAChainCountAsUnarchivedUntilTheyAreUploaded` failed without the fix.
+
+## Later: that wait never ended beside a gap
+
+**Found by** an independent test of that fix. A removed validator neither fetches a lacking block nor marks it as unobtainable, so a file with a gap waited for ever.
+
+**Fix.** After 5 minutes without a new block, an upload waits only for the blocks that the data directory has.
+
+**Cost.** A pause of that length during a backfill can add two partial objects per gap.
+
+**Test.** `uploadsTheLastBlocksBelowAGapThatStays` failed without the fix.

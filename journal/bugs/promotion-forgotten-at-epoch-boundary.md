@@ -24,3 +24,20 @@ final claim above that round, the validator recovers, as it already did within a
 which the first site gets only with a copy of `keys/epochs/`, and so with the standby's witness.
 
 **Tests.** `SigningPermissionTest.returningFirstSiteRecoversAfterAPromotionInAnEarlierEpoch` failed without the fix. `promotedStandbyThatHasMissedAnEpochChangeNeedsNoRecovery` guards against a needless recovery.
+
+## Later: three more ways to lack the claim
+
+**Found by** an independent test of that fix, on real processes. Each split the order with one liar, as before. So the limits above were bugs, and "renews the shares" was no protection: both sites can have the new ones.
+
+| Cause | Fix | Test that failed without it |
+|---|---|---|
+| A peer had replaced its disk, or had run 0.4.0 during the promotion | A signing validator repeats its final claim to each peer whose last reply did not show it | `peerThatLacksTheFinalClaimOfAPromotionReceivesIt` |
+| The standby had recovered under 0.4.0, and so had no final claim | It makes one for the round below its last unit, which shows no more than that unit. It is sent only once durable, or a power loss could send all validators into recovery | None; only the reproduction |
+| A validator without shares recovers without a claim, and signed after q - 1 replies once they were restored | It recovers again, unless the shares have been renewed since | `EpochFailureTest.validatorThatHasRecoveredWithoutItsSharesRecoversAgainWithThem` |
+| A removal shifted the committee indexes, so every peer dropped the claim | It is stored by member index, and its signature omits the index | `finalClaimOutlastsAChangeOfItsCommitteeIndex` |
+
+**Cost.** A peer that has not answered the previous request verifies one more signature. Restored shares need q running peers, if the validator had also lost its disk. So does an upgrade between a recovery and its first unit.
+
+**Open.** A new member, or a peer with a replaced disk, gets the claim only from the standby itself, and a replaced key invalidates it. If the standby is cut off from those peers, they and f liars can still admit a first site that has seen none of its units.
+`returningFirstSiteRecoversAlthoughItsRepliersHaveReplacedTheirDisks` is expected to fail. A fix would have a recovering or joining validator collect all members' claims from q peers, which needs a new message.
+Requiring q replies after every snapshot was rejected, because a lagging validator could then not complete a quorum of exactly q.

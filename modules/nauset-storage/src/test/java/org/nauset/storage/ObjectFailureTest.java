@@ -413,9 +413,8 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         assertThat(objectStore.unreadableKeys).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void importSavesThePartOfALostObjectThatACopyHas(boolean isMissing) throws IOException {
+    @Test
+    void importSavesThePartOfALostObjectThatACopyHas() throws IOException {
         releaseHistory();
         TestDisk copyDisk = createDisk("copy");
         StoreSettings copySettings = TestStore.SETTINGS.withRetention(1, copyDisk);
@@ -426,10 +425,7 @@ class ObjectFailureTest extends ObjectStorageTestBase {
                         checkpoint -> checkpoint.header().height() >= 25)
                 .importFile(2);
         String key = objectStore.findKey(2, ".blocks");
-        byte[] original = isMissing ? objectStore.objects.remove(key) : objectStore.objects.get(key);
-        if (!isMissing) {
-            objectStore.unreadableKeys.add(key);
-        }
+        byte[] original = objectStore.objects.remove(key);
         fixture.getStore().setUnobtainableHeights(LongRanges.of(20, 29));
         fixture.advanceTime(SCRUB_MILLIS);
 
@@ -440,7 +436,6 @@ class ObjectFailureTest extends ObjectStorageTestBase {
         fixture.assertStored(25, 305);
         assertNothingIsPruned();
         objectStore.objects.put(key, original);
-        objectStore.unreadableKeys.clear();
         fixture.advanceTime(2 * PROBE_MILLIS);
         fixture.assertStored(1, 305);
     }
@@ -458,9 +453,25 @@ class ObjectFailureTest extends ObjectStorageTestBase {
                 .importFile(2);
         ArchiveImport archiveImport = new ArchiveImport(
                 initializeObjects(1), LogReader.open(TestStore.SETTINGS, List.of(copyDisk)), _ -> true);
+        // A damaged object may have intact blocks.
+        StoreFiles files = StoreFiles.createForBlockFiles(archiveDisk, TestStore.SETTINGS);
+        files.publishFile(files.createBuilder(FileKind.DAMAGE_MARK, 2));
         objectStore.fault = Fault.ABSENT;
 
         assertThatThrownBy(() -> archiveImport.importFile(2)).isInstanceOf(IOException.class);
+    }
+
+    /** A validator that was down at its removal ends with a snapshot, and no peer supplies the blocks before it. */
+    @Test
+    void uploadsTheLastBlocksBelowAGapThatStays() {
+        openStore(initializeObjects(1));
+        fixture.runRounds(1, 25);
+        fixture.installSnapshot(57);
+
+        fixture.advanceTime(340_000);
+
+        assertThat(fixture.getArchive().getUnarchivedHeights()).isEqualTo(LongRanges.EMPTY);
+        assertThat(openReader().readStoredHeights()).isEqualTo(LongRanges.of(1, 25));
     }
 
     @Test

@@ -50,7 +50,15 @@ public record SigningClaim(boolean isFinal, int epoch, int creator, long round, 
     }
 
     public void write(ByteWriter writer) {
-        writeBody(writer).writeFixedBytes(signature);
+        if (isFinal) {
+            writer.writeInt(epoch);
+        }
+        writer.writeUnsignedShort(creator).writeLong(round).writeLong(rank).writeFixedBytes(signature);
+    }
+
+    /** For a final claim of an earlier committee. Its signature omits the creator, whom the key identifies. */
+    public SigningClaim withCreator(int committeeIndex) {
+        return new SigningClaim(isFinal, epoch, committeeIndex, round, rank, signature);
     }
 
     public boolean isAbove(@Nullable SigningClaim other) {
@@ -69,16 +77,10 @@ public record SigningClaim(boolean isFinal, int epoch, int creator, long round, 
         return isFinal ? cluster.getSigningContext() : cluster.getEpochSigningContext();
     }
 
-    private ByteWriter writeBody(ByteWriter writer) {
-        if (isFinal) {
-            writer.writeInt(epoch);
-        }
-        return writer.writeUnsignedShort(creator).writeLong(round).writeLong(rank);
-    }
-
     private byte[] createMessage(SigningContext context) {
+        ByteWriter writer = isFinal ? new ByteWriter().writeInt(epoch) : new ByteWriter().writeUnsignedShort(creator);
         return context.createMessage(
                 isFinal ? Domain.FINAL_SIGNING_CLAIM : Domain.SIGNING_CLAIM,
-                writeBody(new ByteWriter()).toBytes());
+                writer.writeLong(round).writeLong(rank).toBytes());
     }
 }

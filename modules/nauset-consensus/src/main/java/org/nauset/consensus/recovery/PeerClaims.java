@@ -46,10 +46,11 @@ final class PeerClaims {
             if (encoded != null) {
                 peers[index].claim = ByteReader.decode(encoded, SigningClaim::read);
             }
-            Bytes encodedFinal = records.get(FINAL_RECORD_PREFIX + index);
+            Bytes encodedFinal = records.get(FINAL_RECORD_PREFIX + context.getMemberIndex(index));
             if (encodedFinal != null) {
-                SigningClaim claim = ByteReader.decode(encodedFinal, SigningClaim::readFinal);
-                // A change may have given this index another key. It has then renewed the shares too.
+                SigningClaim claim =
+                        ByteReader.decode(encodedFinal, SigningClaim::readFinal).withCreator(index);
+                // A change may have replaced the member's key.
                 peers[index].finalClaim = claim.isValidIn(context.cluster()) ? claim : null;
             }
         }
@@ -82,7 +83,7 @@ final class PeerClaims {
         }
         if (hasNewFinalClaim) {
             peer.finalClaim = request.finalClaim();
-            writeRecord(FINAL_RECORD_PREFIX + index, peer.finalClaim);
+            writeRecord(FINAL_RECORD_PREFIX + context.getMemberIndex(index), peer.finalClaim);
         }
         syncClaims(index, retryHandler);
         return false;

@@ -3,6 +3,7 @@ package org.nauset.consensus.recovery;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -89,6 +90,13 @@ public final class RecoveryProtocol {
     /** By peer, the highest own round that its replies have shown. */
     private final Map<Integer, Long> deliveredRounds = new HashMap<>();
 
+    /** By peer, its reply since the latest request. */
+    private final Map<Integer, RecoveryReply> latestReplies = new HashMap<>();
+
+    /** The own final claim, once it is durable. */
+    private @Nullable SigningClaim durableFinalClaim;
+
+    private boolean hasClaimedLastUnit;
     private long nonce;
     private State state = State.COLLECTING;
     private long passStartMillis;
@@ -117,7 +125,12 @@ public final class RecoveryProtocol {
         finalClaims = new SigningClaims(context, /* isFinal= */ true);
         peerClaims = new PeerClaims(context);
         leases = new SigningLeases(context);
-        // A claim ends with its epoch, and an observer makes none.
+        durableFinalClaim = finalClaims.findOwnClaim();
+        if (context.isVoting() && signing.hasUnclaimedFence()) {
+            LOGGER.info("the latest recovery has left no claim with the peers, so this validator repeats it");
+            signing.startRecovering();
+        }
+        // A first claim ends with its epoch, and an observer makes none.
         isContested = context.isVoting()
                 && signing.getMode() == SigningState.Mode.SIGNING
                 && signing.hasNotSignedSinceRecovery();
@@ -200,6 +213,7 @@ public final class RecoveryProtocol {
                 deliveredRounds.merge(peer, ownHeader.getHeader().round(), Math::max);
             }
         }
+        latestReplies.put(peer, reply);
         claims.recordClaim(reply.claim());
         finalClaims.recordClaim(reply.finalClaim());
         checkRivalFinalClaim();
@@ -222,15 +236,28 @@ public final class RecoveryProtocol {
         }
         boolean hasFinalClaims = version.supportsType(PeerMessage.Type.PERMISSION_REQUEST);
         boolean needsLease = hasFinalClaims && context.isVoting() && !signing.isRecovering() && !isContested;
+        SigningClaim claim = previousFence >= 0 ? claims.findOwnClaim() : null;
+        SigningClaim finalClaim = hasFinalClaims && state == State.FINALIZING ? finalClaims.findOwnClaim() : null;
+        RecoveryReply latest = latestReplies.remove(peer);
+        SigningClaim durable = findFinalClaimOfEpoch();
+        // A peer may have missed the final claim, or lost it with its disk.
+        if (needsLease
+                && state == State.CONFIRMING
+                && durable != null
+                && (latest == null || durable.isAbove(latest.finalClaim()))) {
+            finalClaim = durable;
+            // The peer takes it only beside the first claim that it holds.
+            claim = latest != null && Objects.equals(latest.claim(), claims.findOwnClaim()) ? latest.claim() : null;
+        }
         context.ports()
                 .network()
                 .send(
                         peer,
                         new RecoveryRequest(
                                 nonce,
-                                previousFence >= 0 ? claims.findOwnClaim() : null,
+                                claim,
                                 passLifetime.getExtensionMillis(),
-                                hasFinalClaims && state == State.FINALIZING ? finalClaims.findOwnClaim() : null,
+                                finalClaim,
                                 needsLease ? leases.registerOwnProcess() : null));
     }
 
@@ -263,7 +290,33 @@ public final class RecoveryProtocol {
             return false;
         }
         activeMillis = context.getNowMillis();
+        claimLastUnitIfNeeded();
         return true;
+    }
+
+    /** Release 0.4.0 has made no final claim for a recovery or an epoch. One below the last unit shows no more than that unit. */
+    private void claimLastUnitIfNeeded() {
+        if (!hasClaimedLastUnit
+                && signing.getLastHeader() != null
+                && (signing.getEpoch() > 0 || signing.getFence() > 0)
+                && findFinalClaimOfEpoch() == null) {
+            hasClaimedLastUnit = true;
+            finalClaims.createClaim(signing.getLastRound() - 1, () -> syncClaims(() -> {}));
+        }
+    }
+
+    /** An earlier epoch may have had another key or index. */
+    private @Nullable SigningClaim findFinalClaimOfEpoch() {
+        SigningClaim claim = durableFinalClaim;
+        return claim != null && claim.epoch() == signing.getEpoch() ? claim : null;
+    }
+
+    private void syncClaims(Runnable syncHandler) {
+        SigningClaim stored = finalClaims.findOwnClaim();
+        context.ports().store().requestSync(() -> {
+            durableFinalClaim = stored;
+            syncHandler.run();
+        });
     }
 
     private boolean hasPermission() {
@@ -392,7 +445,7 @@ public final class RecoveryProtocol {
                 startPass(claimState, 0);
             }
         };
-        return claimsOfKind.createClaim(minRound, () -> context.ports().store().requestSync(syncHandler));
+        return claimsOfKind.createClaim(minRound, () -> syncClaims(syncHandler));
     }
 
     private long drawPassIntervalMillis() {

@@ -14,6 +14,8 @@ import org.nauset.protocol.encoding.Bytes;
 
 /** Of one kind of {@link SigningClaim} with the own keys, the highest, and the one that this data directory has made. Only final claims outlast their epoch. */
 final class SigningClaims {
+    static final String FINAL_RECORD_KEY = SafetyRecordKeys.PERSISTENT_PREFIX + "final-signing-claim";
+
     private static final long MAX_RANK_INCREMENT = 1L << 40;
 
     private record UnsignedClaim(RemoteSignature<SigningClaim> signature, Runnable storeHandler) {}
@@ -30,12 +32,12 @@ final class SigningClaims {
     SigningClaims(CoreContext context, boolean isFinal) {
         this.context = context;
         this.isFinal = isFinal;
-        recordKey = isFinal ? SafetyRecordKeys.PERSISTENT_PREFIX + "final-signing-claim" : "signing-claim";
+        recordKey = isFinal ? FINAL_RECORD_KEY : "signing-claim";
         random = context.createRandom(isFinal ? "final signing claims" : "signing claims");
         Bytes encoded = context.ports().store().getSafetyRecords().get(recordKey);
         if (encoded != null) {
             ownClaim = ByteReader.decode(encoded, isFinal ? SigningClaim::readFinal : SigningClaim::read);
-            recordClaim(ownClaim);
+            highestClaim = ownClaim;
         }
     }
 

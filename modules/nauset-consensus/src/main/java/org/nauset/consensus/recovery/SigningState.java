@@ -1,6 +1,7 @@
 package org.nauset.consensus.recovery;
 
 import org.jspecify.annotations.Nullable;
+import org.nauset.consensus.message.SigningClaim;
 import org.nauset.consensus.port.SafetyRecordKeys;
 import org.nauset.consensus.port.SigningWitness;
 import org.nauset.consensus.port.ValidatorStore;
@@ -191,8 +192,11 @@ public final class SigningState {
             }
             long lastHeight = epochs.getEpoch(content.epoch() + 1).startHeight();
             Mode mode = getMode() == Mode.FENCED ? Mode.SIGNING : getMode();
+            // New shares exclude the other processes, as a claim would have.
+            boolean needsClaim = hasUnclaimedFence()
+                    && epoch.keys().equals(epochs.getEpoch(content.epoch()).keys());
             setContent(new Content(
-                    content.fence() <= lastHeight ? mode : Mode.RECOVERING,
+                    content.fence() <= lastHeight && !needsClaim ? mode : Mode.RECOVERING,
                     epoch.startHeight(),
                     null,
                     epoch.getNumber(),
@@ -247,6 +251,16 @@ public final class SigningState {
     /** False while the record's round is only the start of its epoch. */
     private boolean hasRoundOfEpoch() {
         return content.header() != null || getMode() == Mode.FENCED;
+    }
+
+    /** True if the latest recovery has left no final claim, as that of a follower, and no unit has followed it. */
+    boolean hasUnclaimedFence() {
+        if (getMode() != Mode.FENCED) {
+            return false;
+        }
+        Bytes encoded = store.getSafetyRecords().get(SigningClaims.FINAL_RECORD_KEY);
+        SigningClaim claim = encoded == null ? null : ByteReader.decode(encoded, SigningClaim::readFinal);
+        return claim == null || claim.epoch() < content.epoch() || claim.round() < content.fence();
     }
 
     boolean hasNotSignedSinceRecovery() {

@@ -316,6 +316,35 @@ class EpochFailureTest {
         assertThat(changes.listSecrets(3)).containsExactly("epoch-2-attempt-1-shares");
     }
 
+    /** A follower leaves no claim, so q - 1 replies would not exclude another process with these keys. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void validatorThatHasRecoveredWithoutItsSharesRecoversAgainWithThem(boolean hasActivation) {
+        startCluster(ClusterScript::startInPreviousVersion);
+        changes.changeCommittee(proposal -> proposal);
+        changes.waitForVoters(3);
+        cluster.stopValidator(3);
+        SecretStore store = cluster.getValidator(3).getSecretStore();
+        Bytes shares = store.readSecret("epoch-1-attempt-1-shares");
+        eraseSecrets(3, "epoch-");
+        cluster.wipeDisk(3);
+        cluster.startValidator(3);
+        cluster.runFor(20_000);
+        if (hasActivation) {
+            changes.activateNewestVersion();
+            cluster.runFor(20_000);
+        }
+        List.of(2, 3).forEach(cluster::stopValidator);
+
+        store.writeSecret("epoch-1-attempt-1-shares", shares);
+        cluster.startValidator(3);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getStatus(3).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+        cluster.startValidator(2);
+        changes.waitForVoters(0, 1, 2, 3);
+    }
+
     @Test
     void proofsThatWereDeletedUnderARunningValidatorAreStoredAgain() {
         startCluster(ClusterScript::startInPreviousVersion);

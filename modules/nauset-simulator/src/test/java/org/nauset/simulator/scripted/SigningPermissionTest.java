@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -281,6 +282,94 @@ class SigningPermissionTest {
         assertThat(cluster.getStatus(1).newestRounds().getFirst()).isLessThanOrEqualTo(startHeight);
         cluster.startValidator(INDEX);
         changes.waitForVoters(0);
+    }
+
+    @Test
+    void finalClaimOutlastsAChangeOfItsCommitteeIndex() {
+        cluster = new ScriptedCluster(script -> script.validatorCount = 5);
+        cluster.limitRounds(INDEX, 0);
+        cluster.replaceDisk(INDEX);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(INDEX).lastSignedRound() > 0);
+        List<RecoveryReply> replies = new ArrayList<>();
+        ScriptedChanges changes = new ScriptedChanges(cluster);
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.recipient() == INDEX
+                    && delivery.message() instanceof RecoveryReply reply
+                    && changes.getEpoch(INDEX) == 1) {
+                replies.add(reply);
+            }
+        });
+
+        changes.changeCommittee(proposal -> proposal.removeMember(0));
+        cluster.runFor(1000);
+
+        assertThat(replies)
+                .isNotEmpty()
+                .allMatch(reply ->
+                        reply.finalClaim() != null && reply.finalClaim().creator() == INDEX - 1);
+    }
+
+    /** The standby reaches none of the repliers after their replacement. With f liars among them, two replacements would suffice. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void returningFirstSiteRecoversAlthoughItsRepliersHaveReplacedTheirDisks() {
+        cluster = new ScriptedCluster(script -> script.validatorCount = 7);
+        cluster.waitForHeight(10);
+        cluster.stopValidator(0);
+        Runnable restoreFirstDisk = cluster.getValidator(0).getDisk().createBackup();
+        cluster.wipeDisk(0);
+        cluster.limitRounds(0, 0);
+        cluster.startValidator(0);
+        cluster.waitUntil("the fence", () -> cluster.getStatus(0).lastSignedRound() > 0);
+        cluster.stopValidator(0);
+        for (int index : List.of(2, 3, 4, 5)) {
+            cluster.replaceDisk(index);
+            waitUntilSigning(index);
+        }
+        List.of(1, 6).forEach(cluster::stopValidator);
+
+        cluster.wipeDisk(0);
+        restoreFirstDisk.run();
+        cluster.startValidator(0);
+        cluster.runFor(20_000);
+
+        assertThat(cluster.getStatus(0).phase()).isEqualTo(CoreStatus.Phase.RECOVERING);
+    }
+
+    /** A returning first site may reach no other honest peer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void peerThatLacksTheFinalClaimOfAPromotionReceivesIt(boolean hasLostItsDisk) {
+        cluster = new ScriptedCluster(ClusterScript::startInPreviousVersion);
+        cluster.simulation.getNetwork().setPeerVersion(INDEX, hasLostItsDisk ? PeerVersion.NEWEST : PeerVersion.V4);
+        cluster.replaceDisk(0);
+        waitUntilSigning(0);
+        if (hasLostItsDisk) {
+            cluster.replaceDisk(INDEX);
+        } else {
+            cluster.simulation.getNetwork().setPeerVersion(INDEX, PeerVersion.NEWEST);
+        }
+        waitUntilSigning(INDEX);
+        cluster.runFor(3000);
+        List<RecoveryReply> replies = new ArrayList<>();
+        cluster.observeDeliveries(delivery -> {
+            if (delivery.sender() == INDEX
+                    && delivery.recipient() == 0
+                    && delivery.message() instanceof RecoveryReply reply) {
+                replies.add(reply);
+            }
+        });
+
+        cluster.runFor(2000);
+
+        assertThat(replies).isNotEmpty().allMatch(reply -> reply.finalClaim() != null);
+    }
+
+    private void waitUntilSigning(int index) {
+        long round = cluster.getStatus(1).quorumRound() + 10;
+        cluster.waitUntil(
+                "units of validator=" + index,
+                () -> cluster.getStatus(1).newestRounds().get(index) > round);
     }
 
     /** The peers show it its own final claim, and every quorum needs it. */

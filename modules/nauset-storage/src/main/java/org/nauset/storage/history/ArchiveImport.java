@@ -1,6 +1,5 @@
 package org.nauset.storage.history;
 
-import com.google.common.base.Throwables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
@@ -15,7 +14,6 @@ import org.nauset.storage.ObjectStoreOutageException;
 import org.nauset.storage.StorageException;
 import org.nauset.storage.StoreSettings;
 import org.nauset.storage.disk.MountedDisk;
-import org.nauset.storage.disk.RemoteReadException;
 import org.nauset.storage.file.DamageException;
 import org.nauset.storage.file.FileKind;
 import org.nauset.storage.file.StoreFiles;
@@ -108,8 +106,9 @@ public final class ArchiveImport {
                     keptHeights = keptHeights.unite(LongRanges.of(height));
                 }
             } catch (IOException readError) {
-                // The block may be intact, so only a valid copy may replace it.
-                if (!isLostObject(number, readError) && readOfferedBlock(height) == null) {
+                // The block may be intact, so only a valid copy may replace it. A lost object that returns
+                // completes the file.
+                if (!ObjectDamageException.isCauseOf(readError) && readOfferedBlock(height) == null) {
                     throw readError;
                 }
             }
@@ -138,12 +137,6 @@ public final class ArchiveImport {
             }
             return new FileResult(addedBlockCount, offeredHeights.subtract(merged.getHeights()));
         }
-    }
-
-    /** A file that lacks blocks does not replace its complete object, from which they are restored if it returns. */
-    private boolean isLostObject(long number, IOException readError) throws IOException {
-        return Throwables.getCausalChain(readError).stream().anyMatch(RemoteReadException.class::isInstance)
-                && (ObjectDamageException.isCauseOf(readError) || files.hasFile(FileKind.DAMAGE_MARK, number));
     }
 
     private @Nullable CertifiedBlock readValidBlock(OfflineDirectory archive, long height) throws IOException {

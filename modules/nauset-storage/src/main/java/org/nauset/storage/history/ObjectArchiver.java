@@ -263,15 +263,14 @@ final class ObjectArchiver {
                 .subtract(source.files().getFileNumbers(source.dataHeights()));
     }
 
-    /** The heights that no upload waits for: those that no peer supplies, and those above a chain that has ended. */
-    private LongRanges findUnexpectedHeights(LongRanges archiveHeights) {
-        long tipHeight = context.tipHeight;
-        if (tipHeight != observedTipHeight) {
-            observedTipHeight = tipHeight;
+    /** The heights that no upload waits for: those that no peer supplies, and all that a chain lacks once it has ended. */
+    private LongRanges findUnexpectedHeights(Source source) {
+        if (context.tipHeight != observedTipHeight) {
+            observedTipHeight = context.tipHeight;
             tipChangeMillis = context.nowMillis;
         }
-        return archiveHeights.getLast() == tipHeight && context.nowMillis - tipChangeMillis >= CHAIN_END_TIMEOUT_MILLIS
-                ? context.unobtainableHeights.unite(LongRanges.from(tipHeight + 1))
+        return context.nowMillis - tipChangeMillis >= CHAIN_END_TIMEOUT_MILLIS
+                ? context.unobtainableHeights.unite(LongRanges.from(1).subtract(source.dataHeights()))
                 : context.unobtainableHeights;
     }
 
@@ -291,7 +290,7 @@ final class ObjectArchiver {
                         .subtract(source.dataHeights()))
                 .intersect(files.getFileNumbers(requiredHeights));
         LongRanges awaitedNumbers = files.getFileNumbers(
-                        requiredHeights.subtract(heights).subtract(findUnexpectedHeights(heights)))
+                        requiredHeights.subtract(heights).subtract(findUnexpectedHeights(source)))
                 .unite(restorations.subtract(failedNumbers));
         LongRanges uploads = findLaggingNumbers(source).subtract(awaitedNumbers).subtract(probe.getUnlistedNumbers());
         LongRanges releases = findReleasableNumbers(source)

@@ -30,3 +30,5 @@ A tombstone per removed row would double the table. A check against the index of
 **Cost.** 8 bytes in the header. If a removal stops within one millisecond's rows, those it has removed are covered only from the next removal on.
 
 **Test.** The same test, with `wasRemoved`.
+
+The tester then used that gap, because the outcomes of one commit share a millisecond. A removal now ends with a whole millisecond, at the cost of one more query while expired rows remain. `SqlJournalTest.removalEndsWithAWholeMillisecond` failed without that.

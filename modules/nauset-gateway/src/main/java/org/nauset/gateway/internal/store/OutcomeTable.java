@@ -116,7 +116,7 @@ public final class OutcomeTable {
         }
     }
 
-    /** Removes at most maxCount rows that were decided before endMillis. */
+    /** Removes up to maxCount rows that were decided before endMillis, and all others of the last one's millisecond. */
     public void removeExpiredRows(long endMillis, int maxCount) throws JournalException {
         List<Bytes> keys = store.listExpiredKeys(endMillis, maxCount);
         LongSummaryStatistics expired = findRows(keys).values().stream()
@@ -127,7 +127,11 @@ public final class OutcomeTable {
             throw recordDamage("the index of decided_millis differs from the rows");
         }
         removeRows(keys);
-        minSortValue = Math.max(minSortValue, keys.size() < maxCount ? endMillis : expired.getMax());
+        if (keys.size() < maxCount) {
+            minSortValue = Math.max(minSortValue, endMillis);
+        } else if (!keys.isEmpty()) {
+            removeExpiredRows(expired.getMax() + 1, Integer.MAX_VALUE);
+        }
     }
 
     /** A stored format. */

@@ -142,6 +142,17 @@ class SqlJournalTest {
     }
 
     @Test
+    void removalEndsWithAWholeMillisecond() throws Exception {
+        List<OutcomeRow> batch =
+                outcomes.stream().map(SqlJournalTest::createLaterUse).toList();
+        HeldJournal journal = fillJournal(port, batch, pendingRows);
+
+        journal.removeExpiredOutcomes(Long.MAX_VALUE, 2);
+
+        assertThat(findOutcomes(journal, batch)).isEmpty();
+    }
+
+    @Test
     void outcomeThatIsWrittenBackIsNoDamageAndLeavesNoRowAfterItsRetention() throws Exception {
         HeldJournal journal = fillJournal(port, outcomes, pendingRows);
         journal.putOutcomes(List.of(createLaterUse(outcomes.get(3))));

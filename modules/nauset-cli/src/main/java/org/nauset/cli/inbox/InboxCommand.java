@@ -148,8 +148,9 @@ public final class InboxCommand {
                         Disclosures.fetchDisclosure(context, credentials, keyring, position)));
             }
         }
-        System.err.println("Keep the output confidential. It also opens the other entries that the same gateway sealed"
-                + " for the same recipients within an hour.");
+        System.err.println(
+                "Keep the output confidential. If its gateway runs 0.4.0 or sets shares_key_blocks, it also opens the other"
+                        + " entries that this gateway sealed for the same recipients within an hour.");
     }
 
     @Command(

@@ -17,4 +17,13 @@ class RecentInstructionsTest {
         assertThat(instructions.countNewInstructions(Digest.ZERO, 0, 201)).isEqualTo(61);
         assertThat(instructions.countNewInstructions(otherId, 60, 200)).isEqualTo(140);
     }
+
+    /** Twice as many bit sets as the table holds. */
+    @Test
+    void evictionHidesNoNewNumber() {
+        int sequenceCount = Long.SIZE << 16;
+
+        assertThat(new RecentInstructions().countNewInstructions(Digest.ZERO, 0, sequenceCount))
+                .isEqualTo(sequenceCount);
+    }
 }

@@ -19,3 +19,8 @@ A volume that is neither mounted nor in `/etc/fstab` at the first command leaves
 **Tests.** `ArchiveMountPointTest` and `InitArchiveTest.refusesANewArchiveOnAnotherVolumeThanTheRecordedOne`.
 
 **Cost.** To replace a lost archive by one at the same path on another mount point, the operator deletes the record.
+
+## An attempt, not kept
+
+Refusing a new archive on the root file system made the expected failure pass, and three other cases of `ArchiveMountPointTest` fail. One of them has the same mount table and no entry for the archive either, and must be accepted, because an archive on that file system is a documented use.
+So no rule on these inputs can tell the two apart. Only a new confirmation by the operator could, which would break scripts that follow the manual of 0.4.0.

@@ -26,3 +26,13 @@ The idle sessions are discarded with it. No lock outlasts an abandoned thread: t
 
 **Tests.** The case `C_Initialize` of `callThatDoesNotReturnBlocksNoOtherCall` timed out without the fix. `libraryThatReconnectsOnlyInItsInitializationSignsBesideAHungCall` is an expected failure. A hung `C_Finalize` also needs a restart.
 A second copy of the library, by `dlmopen` or from a copied file, would have fresh state. It was not built, because vendors' libraries locate and verify their own files, and none was available for a test.
+
+## An attempt, not kept: restart the library beside the hung call
+
+An experiment with SoftHSM kept a session and a key's handle across `C_Finalize`, as an abandoned call would. Afterwards the same handle named another key. The late `C_DestroyObject` for the old wrapping key succeeded, and **destroyed the current one.**
+A call that hangs inside the library cannot be stopped before that, so this would trade a restart for lost shares.
+
+| Other option | Obstacle |
+|---|---|
+| Exit, so that the supervisor restarts the process | A start needs the HSM. In a real outage, the process would stop serving reads and outcomes, and an application that embeds the library must not exit |
+| Initialize beside a `C_Finalize` that has timed out | A slow one is normal in an outage and heals by itself, while the overlap is undefined |

@@ -31,3 +31,13 @@ So a fix without clocks or a protocol version is possible in principle, by the l
 
 **Later: protocol version 5 does not help.** A record in the order would reach validators, but a client learns keys only from epoch proofs, whose encoding clients of 0.4.0 must still parse. An epoch change
 that replaces the validator key already has that effect. The last row needs no protocol version, only new messages.
+
+## An attempt, not kept
+
+A prototype numbered the certificates, and each trust manager kept the highest number per validator. The expected failure then passed. It was not kept, for three reasons, all by reading:
+
+- A certificate with a lower number is also what a first site presents at a failback, so every peer that had met the standby would refuse it until restarted.
+- The number must be signed by the validator key, in a further extension. A thief presents the old certificate without it, and a verifier that has not met the new one, such as a restarted process or any client of 0.4.0, accepts that.
+- A signed list of the replaced keys avoids the first problem only if the standby has no copy of the same `tls.pem`, and leaves the second.
+
+So the test would pass, while the thief could still read the payloads of every new client. Only relaying or ordering the rotation closes that.

@@ -41,3 +41,5 @@ which the first site gets only with a copy of `keys/epochs/`, and so with the st
 **Open.** A new member, or a peer with a replaced disk, gets the claim only from the standby itself, and a replaced key invalidates it. If the standby is cut off from those peers, they and f liars can still admit a first site that has seen none of its units.
 `returningFirstSiteRecoversAlthoughItsRepliersHaveReplacedTheirDisks` is expected to fail. A fix would have a recovering or joining validator collect all members' claims from q peers, which needs a new message.
 Requiring q replies after every snapshot was rejected, because a lagging validator could then not complete a quorum of exactly q.
+
+**Reruns.** The first reproduction passed twice, but both times because the first site saw the standby's units in blocks. In its variant with a promotion under 0.4.0, the claim of the earlier epoch caused the recovery.

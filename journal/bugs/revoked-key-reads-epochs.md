@@ -33,3 +33,8 @@ A second examination, by reading, found no fix that keeps the promise that a rev
 | The member key reads the receipts instead | A removed member has no valid key |
 
 `EpochAccessTest.hidesLaterCommitteesFromARevokedGateway` is expected to fail.
+
+## An attempt, not kept
+
+With `GetEpochs` refused to revoked gateways, `refusesARemovedMemberAndAReplacedMemberKeyOnOpenConnections` failed where a removed member's gateway fetches the proofs that it needs to authenticate a validator with a replaced key.
+Serving only the proofs that change a key or an address would pass the expected failure, whose change has none. But those proofs are exactly the ones that reveal something, so that would fix nothing.

@@ -12,3 +12,13 @@ may all lack the newest checkpoint.
 **Test.** `DirectoryLeaseTest`, `KeyDirectoryClientTest.pollsOfCutOffValidatorsDoNotExtendTheLease` and `aLaggingQuorumHidesNoRetirementFromANewProcess`, and two tests in `gateway-sealing.test.ts`.
 
 **Cost.** The first sealed payment of a process waits for a new block, which [took 1.2 s instead of 0.2 to 0.3 s](../sealing.md#learning-of-keys) on an idle cluster. Nothing is sealed after ordering has paused for 20 s.
+
+## Why the last 20 s remain
+
+This was examined by reading, and nothing was built. Until a message arrives, a sender's inputs are the same whether or not a key has just been retired, so no rule closes the window.
+
+| Option | Obstacle |
+|---|---|
+| Confirm the directory for each payment | That adds the wait for a block, 1.2 s on an idle cluster, and the key can still be retired between that block and the sending |
+| A shorter lease | It only narrows the window, and every shorter pause of ordering would stop all sealing |
+| Validators refuse a payload for a retired key | The ciphertext has then already reached a validator, which may be the thief's. It also needs a protocol rule that every recipient's and sender's release knows |

@@ -65,3 +65,21 @@ A call that answers at once cannot tell the first second of an overload from a f
 
 **On 64 hosts it is far worse than in the model.** One run of `t8-overload-3x-submit`, after this change, refused almost nothing for 3 s and needed 7 s to refuse most of the excess. Its worst window was 24 s, and its median still 4 s after 14 s.
 The validators used only 2 cores, while the load generators lagged by 2.0 s, of which 1.8 s were in the library. So the gateways' own event loops were probably saturated, and reached their verdict late. That was not traced, and no run has `submit` before the change.
+
+## A second attempt for `submit`
+
+The first attempt waited for claims of overload. This one gave `submit` the durable gateway's rule, with a refusal in place of its wait: in a surge that meets a stated shortage, it keeps 125 ms of its sends unsent.
+All figures are of seed 1 in the model. *Light* counts the refusals of members within their share.
+
+| `submit` refuses in such an onset | Jump: p99 in s; light | Zipf: p99 in s; light | Refused in files that the cluster takes |
+|---|---|---|---|
+| Never, as shipped | 5.3; 0 | 24.4; 0 | 0 |
+| At once | **2.3**; 777 | **2.4**; 1,446 | 297 |
+| Once an envelope has waited 250 ms, and not in a recovery | 3.4; 644 | 8.1; 405 | 0 |
+| The same at 500 ms | 3.8; 277 | 11.5; 280 | 0 |
+
+So the promise can be met, but only by refusing before the overload is known. That refuses files, light members, and by its rule a surge during a pause. The manual of release 0.4.0 promises that a pause refuses nothing, so programs
+may not handle those errors. None of the variants was kept.
+
+No rule has both properties. A gateway that offers k times the rate that it will get has accepted 3 s of that rate after 3 / k s, which is 0.1 s for the busiest one here. Until then its inputs equal those of a file that ends at that
+moment, or of a cluster that pauses and then catches up. A call that answers at once must refuse in all of these runs or in none. The same holds beside validators of 0.3.0, which state nothing at all. `submitAsync` can wait for the difference.

@@ -27,3 +27,5 @@ hold about half of the load, so it would hide every surge below four times the u
 **Cost.** One or two table lookups per envelope on the consensus thread. Its effect on hosts was not measured by itself. Liars can still add new numbers with forged signatures, as far as their units are admitted.
 
 **Test.** `FloodCreditTest.copiesOfOpenInstructionsDoNotShrinkTheCreditWindow`, which was expected to fail.
+
+Each of the two cases of `RecentInstructionsTest` fails with one planted bug: a table that forgets everything, and one that does not compare its keys.

@@ -129,6 +129,19 @@ class CreditModelTest {
                 .allMatch(summary -> summary.refusedCount() == 0);
     }
 
+    /** The validator refuses a part of the backlog within its credit. See journal/bugs/staging-stalls-ordered-gateway.md. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void orderedGatewayKeepsThePromiseAfterItsOwnPause() {
+        assertThat(LongStream.rangeClosed(1, 4)
+                        .mapToObj(seed -> new ModelScenario(
+                                        Incident.GATEWAY_PAUSE, Network.ATLANTIC, 4, 1, true, true, seed)
+                                .withVariation(
+                                        ModelVariation.NONE.withRounds(ModelVariation.Rounds.createStaged(100, 0))))
+                        .map(ModelCluster::runScenario))
+                .allMatch(summary -> summary.settledP99Millis() <= PROMISED_P99_MILLIS);
+    }
+
     private static Summary runBusyGateways(long seed, int roundMillis) {
         return ModelCluster.runScenario(
                 new ModelScenario(Incident.PAUSE_WITH_BUSY_GATEWAYS, Network.ATLANTIC, 4, 1, true, true, seed)

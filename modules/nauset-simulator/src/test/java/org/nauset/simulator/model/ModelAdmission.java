@@ -35,7 +35,7 @@ final class ModelAdmission implements Clock, UnitAncestry {
         queue.updateLoad(new ClusterLoad(
                 0,
                 instructionCount,
-                instructionCount * ModelCluster.PAYLOAD_BYTES,
+                instructionCount * cluster.scenario.getPayloadBytes(),
                 cluster.scenario.getMergeDelayMillis(cluster.getMillis())));
     }
 

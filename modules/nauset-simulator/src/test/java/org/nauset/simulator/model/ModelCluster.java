@@ -36,7 +36,6 @@ import org.nauset.simulator.model.ModelScenario.Incident;
  * requests, handshakes and duplicates slow the cluster as they do on hosts.
  */
 final class ModelCluster {
-    static final int PAYLOAD_BYTES = 300;
     private static final int CERTIFICATION_ROUNDS = 5;
     private static final int DRAIN_MILLIS = 30_000;
     /** The limits of the hosts to which the costs were fitted. */
@@ -181,6 +180,7 @@ final class ModelCluster {
                 interruptValidators(faultBound + 1, Incident.FREEZE, ModelScenario.PAUSE_MILLIS);
             case POWER_LOSS, COLD_START, POWER_LOSS_WITH_WARM_UP, COLD_START_WITH_WARM_UP ->
                 interruptValidators(validators.size(), Incident.KILL, scenario.getOutageMillis());
+            case GATEWAY_PAUSE -> validators.getLast().setBehavior(Incident.KILL);
             case HALF_LOAD -> validators.get(0).setBehavior(Incident.KILL);
             default ->
                 validators
@@ -277,7 +277,7 @@ final class ModelCluster {
                         Digest.ZERO,
                         0,
                         envelopeCount,
-                        (long) envelopeCount * PAYLOAD_BYTES,
+                        (long) envelopeCount * scenario.getPayloadBytes(),
                         Digest.ZERO,
                         Digest.ZERO,
                         timestampsByHeight.get(height),
@@ -315,8 +315,8 @@ final class ModelCluster {
                 ? BUSY_GATEWAY_UNIT_BYTES
                 : MAX_ROUND_BYTES / validatorCount / scenario.scale();
         ProtocolParameters parameters = new ProtocolParameters(
-                PAYLOAD_BYTES,
-                maxUnitBytes - Integer.BYTES,
+                scenario.getPayloadBytes(),
+                Math.min(1_000_000, maxUnitBytes - Integer.BYTES),
                 maxUnitBytes,
                 scenario.getSignatureBudget(),
                 Math.max(256, MAX_ROUND_INSTRUCTIONS / validatorCount / scenario.scale()),

@@ -87,7 +87,7 @@ final class ModelDurableGateway implements SessionChannel.Listener {
                 measurements.recordRefusal(ports.memberIndex);
             } else {
                 arrivalMillisBySequence.put(nextSequence, arrivalMillis);
-                accepted.add(new SessionChannel.Instruction(nextSequence++, ModelGateway.PAYLOAD, ATTRIBUTES, false));
+                accepted.add(new SessionChannel.Instruction(nextSequence++, ports.payload, ATTRIBUTES, false));
             }
         }
         if (!accepted.isEmpty()) {

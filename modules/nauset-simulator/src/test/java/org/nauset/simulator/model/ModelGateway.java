@@ -37,9 +37,7 @@ import org.nauset.protocol.grpc.ErrorCode;
 
 /** A production gateway with its application, its ports into the model, and its part of the ledger. */
 final class ModelGateway implements GatewayPorts {
-    static final Bytes PAYLOAD = Bytes.wrap(new byte[ModelCluster.PAYLOAD_BYTES]);
-    private static final Digest PAYLOAD_DIGEST = EntryLeaf.computePayloadDigest(PAYLOAD);
-
+    final Bytes payload;
     final int memberIndex;
     /** By ordinal. */
     final List<Receipt> receipts = new ArrayList<>();
@@ -50,6 +48,7 @@ final class ModelGateway implements GatewayPorts {
 
     final Set<Long> forgedSequences = new HashSet<>();
     private final ModelCluster cluster;
+    private final Digest payloadDigest;
     private final ClientIdentity identity;
     private final GatewaySettings settings;
     private final ValidatorDirectory directory;
@@ -74,6 +73,8 @@ final class ModelGateway implements GatewayPorts {
                         .array()));
         settings = GatewaySettings.DEFAULTS.withOrdered(isOrdered);
         this.cluster = cluster;
+        payload = Bytes.wrap(new byte[cluster.scenario.getPayloadBytes()]);
+        payloadDigest = EntryLeaf.computePayloadDigest(payload);
         this.memberIndex = memberIndex;
         directory = new ValidatorDirectory(
                 cluster.genesis.createCommittee(),
@@ -109,10 +110,10 @@ final class ModelGateway implements GatewayPorts {
         CompletableFuture<Submission> result;
         try {
             result = cluster.scenario.suppliesSequences()
-                    ? CompletableFuture.completedFuture(gateway.submit(nextSequence, PAYLOAD))
+                    ? CompletableFuture.completedFuture(gateway.submit(nextSequence, payload))
                     : cluster.scenario.variation().call() == ModelVariation.Call.SUBMIT
-                            ? CompletableFuture.completedFuture(gateway.submit(PAYLOAD))
-                            : gateway.submitAsync(PAYLOAD);
+                            ? CompletableFuture.completedFuture(gateway.submit(payload))
+                            : gateway.submitAsync(payload);
         } catch (ClientException exception) {
             result = CompletableFuture.failedFuture(exception);
         }
@@ -151,7 +152,7 @@ final class ModelGateway implements GatewayPorts {
             finalSequences.set((int) sequence);
             unitRounds.remove(sequence);
             EntryLeaf leaf = new EntryLeaf(
-                    0, EntryKind.INSTRUCTION, memberIndex, Digest.ZERO, receipts.size(), sequence, PAYLOAD_DIGEST);
+                    0, EntryKind.INSTRUCTION, memberIndex, Digest.ZERO, receipts.size(), sequence, payloadDigest);
             receipts.add(new Receipt(leaf, Bytes.EMPTY, checkpoint));
         }
         return true;
@@ -204,7 +205,7 @@ final class ModelGateway implements GatewayPorts {
 
     private Gateway openGateway() {
         GatewayStart start = new GatewayStart(
-                nextOrdinal, nextSequence, Maps.asMap(submissionMillis.keySet(), sequence -> PAYLOAD), Set.of());
+                nextOrdinal, nextSequence, Maps.asMap(submissionMillis.keySet(), sequence -> payload), Set.of());
         return Gateway.open(this, settings, start, this::handleReceipt);
     }
 

@@ -12,6 +12,9 @@ final class ModelLoad {
     private static final int GATEWAY_COUNT = 9000;
     private static final double STANDARD_RATE = 40_000;
     private static final double BUSY_GATEWAY_RATE = 120;
+    private static final double PAUSING_GATEWAY_RATE = 350;
+    private static final int GATEWAY_PAUSE_MILLIS = 2000;
+    private static final int GATEWAY_RESUME_MILLIS = ModelScenario.ONSET_MILLIS + 22_000;
     /** What the members within their share add in a burst. */
     private static final double LIGHT_BURST_RATE = 70_000;
     /** The busiest gateways are never ordered, because they need more than one validator. */
@@ -27,17 +30,19 @@ final class ModelLoad {
     ModelLoad(ModelCluster cluster) {
         this.cluster = cluster;
         scenario = cluster.scenario;
-        cumulativeRates =
-                new double[scenario.hasBusyGateways() ? scenario.validatorCount() : GATEWAY_COUNT / scenario.scale()];
+        cumulativeRates = new double[countGateways()];
         for (int index = 0; index < cumulativeRates.length; index++) {
             gateways.add(new ModelGateway(
                     cluster,
                     index,
                     index % scenario.validatorCount(),
-                    scenario.isOrdered() && (index >= UNORDERED_COUNT || scenario.hasBusyGateways())));
+                    scenario.isOrdered()
+                            && (index >= UNORDERED_COUNT || cumulativeRates.length <= scenario.validatorCount())));
         }
         if (scenario.hasBusyGateways()) {
             assignRates(memberIndex -> memberIndex, group -> BUSY_GATEWAY_RATE);
+        } else if (scenario.incident() == Incident.GATEWAY_PAUSE) {
+            assignRates(memberIndex -> 0, group -> PAUSING_GATEWAY_RATE);
         } else if (scenario.incident() == Incident.HALF_LOAD) {
             assignRates(memberIndex -> Math.min(memberIndex, 1), group -> STANDARD_RATE / 2);
         } else {
@@ -82,7 +87,15 @@ final class ModelLoad {
                 arrival < totalRate / 1000;
                 arrival += cluster.random.nextExponential()) {
             int index = Arrays.binarySearch(cumulativeRates, cluster.random.nextDouble(totalRate));
-            gateways.get(index < 0 ? -index - 1 : index).submitInstruction();
+            ModelGateway sender = gateways.get(index < 0 ? -index - 1 : index);
+            long remainingMillis = GATEWAY_RESUME_MILLIS - nowMillis;
+            if (scenario.incident() == Incident.GATEWAY_PAUSE
+                    && remainingMillis > 0
+                    && remainingMillis <= GATEWAY_PAUSE_MILLIS) {
+                cluster.scheduleTask(remainingMillis, sender::submitInstruction);
+            } else {
+                sender.submitInstruction();
+            }
         }
         long incidentMillis = nowMillis - ModelScenario.ONSET_MILLIS;
         if (scenario.incident() == Incident.FILES
@@ -94,6 +107,14 @@ final class ModelLoad {
                 sender.submitInstruction();
             }
         }
+    }
+
+    private int countGateways() {
+        return switch (scenario.incident()) {
+            case PAUSE_WITH_BUSY_GATEWAYS -> scenario.validatorCount();
+            case GATEWAY_PAUSE -> 1;
+            default -> GATEWAY_COUNT / scenario.scale();
+        };
     }
 
     private double getWeight(int gatewayIndex) {

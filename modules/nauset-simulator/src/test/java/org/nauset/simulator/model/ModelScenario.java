@@ -174,6 +174,8 @@ record ModelScenario(
         FILES,
         /** Member 0 has half of the load, and its validator is killed. */
         HALF_LOAD,
+        /** The last validator is killed. The only gateway sends 10 MB/s, and later offers 2 s of that at once, after a pause of its own. */
+        GATEWAY_PAUSE,
         /** 1.2 times the capacity; half of the members stay within their share. */
         OVERLOAD,
         /** The same with 3 times the capacity. */
@@ -215,6 +217,10 @@ record ModelScenario(
 
     boolean hasBusyGateways() {
         return incident == Incident.PAUSE_WITH_BUSY_GATEWAYS;
+    }
+
+    int getPayloadBytes() {
+        return incident == Incident.GATEWAY_PAUSE ? 30_000 : 300;
     }
 
     /** Per unit. Busy hosts check signatures slowly, and then choose this limit. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nauset.client.ClientException;
 import org.nauset.client.fake.FullClusterPorts;
 import org.nauset.client.sealing.Instruction;
@@ -82,6 +83,21 @@ class AdmissionTest {
         submitSteadily(gateway, 4000);
 
         assertThat(gateway.getStatistics().refusedCount()).isEqualTo(10);
+    }
+
+    /** A known issue: one claim may be a liar's during a pause, whose backlog must be accepted. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesAnOverdueInstructionIfItsOnlyWorkingLinkStatesAnOverload() {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.OVERLOADED);
+        ports.setFrozen(validatorIndex -> validatorIndex > 0);
+        submitInstructions(gateway, 1);
+
+        runFor(10_000);
+        ports.setSupplies(validatorIndex -> Supply.STANDING);
+        runFor(1000);
+
+        assertThat(listSignedIndexes()).isEmpty();
     }
 
     /** A withdrawn envelope is no receipt, so the growing backlog shows no overload. */

@@ -117,3 +117,7 @@ Another model, which wrote none of these checks, read `git diff 970ee89 b6a7faf4
 | `scenarios/README.md` | Only additions. No scenario of release 0.4.0 has changed |
 | The upgrade from 0.1.0 | **CI runs it whole again.** It passed in 1,167 s on two cores of a busy machine. CI took about 25 of its 90 minutes with the short form, and runs three jobs at once |
 | `lyingProxiesKeepThePromise` | **Its assertion that the liars were proxies is back,** and passes. The harness now observes deliveries to liars, without which the original assertion cannot have passed either |
+| `GatewayLoadTest`'s cap of 200 instructions | **The case is restored in simulated time,** as `CreditModelTest.refusesTheExcessAndFinalizesTheRestAmongValidatorsThatKnowNoCredit`: default gateways at three times the capacity, within the limits that apply with credit. Members within their share have 1,740 ms, the settled p99 is 5,160 ms, and the worst window 11,590 ms, which is the known issue. Without its cap, the test with sockets passed 10 of 10 runs on two busy cores, but refused only after 26,000 to 41,000 of its at most 72,000 submissions. That depends on real time, so the cap stays |
+| The reproduction `sqlite-backup-never-ends` | **Restored** as `checks/gateway/sqlite_backup.py`, which takes the command from the manual, restores the backup and repeats every key. It fails with `.backup`, and passed with 62,119 keys. Its first version passed with `.backup` too, because callers that wait for one block leave pauses between commits; it now has paced senders. It takes 4 minutes, and is not in CI |
+| The other three adapted reproductions | The revoked gateway's original assertion is an expected failure in `EpochAccessTest`. The fence and voting in version 1 no longer exist, so those two cannot be restored |
+| The HTTP gateway's figures over 60 s | **Still not measured.** Five cores of a busy machine were saturated by the 4,000/s of both gateways. SQLite had a p50 of 758 ms and a p99 of 22.8 s, while the plain gateway refused 45,668; PostgreSQL had 221 ms and 2.2 s. One run each, with builds beside the first. Every payment was in the order once |

@@ -48,3 +48,22 @@ All use simulated time. Each has a passing case without its trigger, or compares
 - **A flood of enrolments needs scarce CPU time:** 826 ms on one core, 2,770 ms on 0.3, and 4,816 ms on 0.2 over 8 s. `FinalityLatencyTest` had 270 ms, but its hosts charge nothing for a staged payload's checks, so that test was not kept.
 
 The simulator charges constants for CPU time, so these core counts are not those of real hosts. The tests show each mechanism, and not the published figures.
+
+## Completeness of the known issues
+
+The known issues were compared with the list of release 0.4.0's recorded bugs, library mismatches and manual errors, and with what the entries in `bugs/` say is left. For entries
+without such a paragraph, only a search for words such as "still" was made. A bug counted as fixed if its entry says so; the fixes were not tried again. These were missing, and now have a row or a line:
+
+| Bug | Test |
+|---|---|
+| [An overdue instruction is accepted](batch-interval.md) at a gateway with few working links | None |
+| [A lying primary states a batch interval](batch-interval.md) | `AdmissionTest`: a failover takes 1,210 ms in place of 810 |
+| [Frequent changes of credit, and a dropped unit of a remote key](credit-and-pipelining-trial.md#left-by-reading) | None |
+| The Kafka connector's lag | None; it needs a benchmark |
+| [`check-standby` with another directory](bugs/check-standby-ignores-running-process.md) | None |
+
+Two leads of that list got no row. A probe's second copy can exceed its credit, but no run has counted that, and no effect on a user is known. `HeavyUnitPacer` keeps the cost of units that have left, which belongs to
+the row on protocol version 4. [Another payload for a cancelled key of release 0.3.0](bugs/limits-of-the-conversion.md) is a limit with a sound argument.
+
+**Still without a test** are the rows that only hosts or a benchmark show: 150 validators without a fault, 300,000 instructions per second, a member with 40% of the load, and the rates of sealing, `tail` and the HTTP gateway.
+So is the ordered gateway's backlog under staging, whose cause is unknown.

@@ -369,6 +369,14 @@ class AdmissionTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void batchIntervalThatACensorStatesDoesNotDelayTheFailover() {
+        long usualMillis = new AdmissionTest().measureFailoverMillis(0);
+
+        assertThat(measureFailoverMillis(500)).isLessThanOrEqualTo(usualMillis + 100);
+    }
+
+    @Test
     void blamesNoValidatorForTheDelaysOfItsOwnEventLoop() {
         Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
         submitSteadily(gateway, 5000);
@@ -412,6 +420,22 @@ class AdmissionTest {
             submitInstructions(gateway, 1);
             runFor(10);
         }
+    }
+
+    /** Returns the latency of an instruction that the primary drops, while every validator states batchMillis. */
+    private long measureFailoverMillis(int batchMillis) {
+        Gateway gateway = openGateway(GatewaySettings.DEFAULTS, Supply.STANDING);
+        ports.setBatchMillis(batchMillis);
+        submitSteadily(gateway, 4000);
+        runFor(1000);
+        ports.setCensors(validatorIndex -> validatorIndex == 0);
+        long startMillis = ports.getMillis();
+        CompletableFuture<?> outcome =
+                gateway.submitAsync(createPayload(results.size())).thenCompose(Submission::outcome);
+        while (!outcome.isDone() && ports.getMillis() < startMillis + 30_000) {
+            runFor(10);
+        }
+        return ports.getMillis() - startMillis;
     }
 
     /** Returns once it has all of its links. */

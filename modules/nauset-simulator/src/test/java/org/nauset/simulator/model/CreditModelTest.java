@@ -44,6 +44,16 @@ class CreditModelTest {
                 runScenario(Incident.MIXED, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED)), 2000);
     }
 
+    /** The case of GatewayLoadTest, without its max_in_flight_instructions. The limits are those for validators with credit. */
+    @Test
+    void refusesTheExcessAndFinalizesTheRestAmongValidatorsThatKnowNoCredit() {
+        Summary summary =
+                runScenario(Incident.HEAVY_OVERLOAD, ModelVariation.NONE.withCreditUse(CreditUse.UNSUPPORTED));
+
+        assertThat(summary.memberP99Millis()).as("%s", summary).isLessThanOrEqualTo(PROMISED_P99_MILLIS);
+        assertThat(summary.settledP99Millis()).as("%s", summary).isLessThanOrEqualTo(2 * PROMISED_P99_MILLIS);
+    }
+
     @Test
     void membersThatIgnoreCreditGainLittle() {
         Summary summary = IGNORED_CREDIT.get();

@@ -13,6 +13,9 @@ Once it was current, its first unit linked the chain, and every peer fetched 100
 | Pace during a lag too | The pool passes 16 MB/s or more, so a lag of seconds passes a long chain |
 | Apply the windows | One peer delivers whole rounds to a lagging validator, which would fill its relay window |
 
+**Second fix.** An independent test bypassed the first, for 17 to 20 s. One abandoned unit caused the demand before the chain was counted, so the creator was no withholder, and a round that needed the chain's last unit for 100 ms released all of it.
+Now no unit that was admitted during a lag gets that release; it needs votes. That replaced the mark as a withholder. `chainThatARoundOfALaggingValidatorNeedsIsNotOrdered` had 19 units ordered without it.
+
 **Cost.** A busy honest creator whose units are linked over three rounds late can make a lagging validator demand staging.
 
 **Left.** Four to five full units of each liar become linkable before the demand, and a lagging validator logs one unit of each liar per round without a window.

@@ -164,7 +164,7 @@ public final class ConfirmedParents implements ParentPolicy {
         if (creator == context.getOwnIndex()) {
             skippedUnits.recordOwnUnit(unit, mode::recordSkippedUnits);
         } else if (isLagging() && skippedUnits.recordUnitDuringLag(unit)) {
-            mode.recordWithheldUnits(creator);
+            mode.recordSkippedUnits(creator);
         }
         if (limits.isSmall(cost) || unit.isCertified()) {
             linkableUnits.addUnit(state);
@@ -184,6 +184,7 @@ public final class ConfirmedParents implements ParentPolicy {
         votes.addValue(unit.getReference().round(), vote.getCreator(), vote);
         deferredUnits.add(vote);
         vote.isUnenforced = !mode.isEnforcedEverywhere(unit.getReference());
+        vote.isAdmittedDuringLag = isLagging();
         if (payloads.hasSlots()) {
             claimConfirmation(vote);
         }
@@ -392,7 +393,7 @@ public final class ConfirmedParents implements ParentPolicy {
         public boolean mayBeLinkedElsewhere(UnitState state) {
             UnitVote vote = findVote(state);
             return vote != null
-                    && ((vote.isUnenforced && !mode.isWithholder(vote.getCreator()))
+                    && ((vote.isUnenforced && !vote.isAdmittedDuringLag && !mode.isWithholder(vote.getCreator()))
                             || vote.confirmation == StagedPayloads.Confirmation.USED);
         }
 

@@ -36,6 +36,9 @@ final class UnitVote implements PacedPayload {
     /** At its admission, some honest validator may not have enforced staging for the unit. */
     boolean isUnenforced;
 
+    /** No window has bounded the unit and its ancestors, so a round that needs them must wait for votes. */
+    boolean isAdmittedDuringLag;
+
     /** How often this validator has sent the whole unit to a peer. */
     int relayedCount;
 

@@ -145,16 +145,10 @@ public final class StagingMode {
         recordSuspect(creator);
     }
 
-    /** The own units have not linked a full unit's worth of the payloads of creator. */
+    /** The own units, or during a lag those of the peers, have not linked a full unit's worth of the payloads of creator. */
     public void recordSkippedUnits(int creator) {
         demandStaging("a validator's units gather here without being linked");
         recordSuspect(creator);
-    }
-
-    /** While this validator lags, it has got a full unit's worth of the payloads of creator that its peers have not linked. */
-    public void recordWithheldUnits(int creator) {
-        recordSkippedUnits(creator);
-        withheldRounds[creator] = Math.max(withheldRounds[creator], getReachedRound());
     }
 
     /** A unit of creator was part of that excess, so it gets no grace round. */

@@ -249,6 +249,46 @@ class StagingDemandTest {
                 .hasSizeLessThanOrEqualTo(5);
     }
 
+    /** The chain abandons its first unit, which causes a demand. For 400 ms, only its last unit completes a quorum at validator 0. */
+    @Test
+    void chainThatARoundOfALaggingValidatorNeedsIsNotOrdered() {
+        startCluster(script -> {
+            script.maxUnitBytes = 65 << 10;
+            script.validatorCount = 10;
+            script.byzantineIndexes = List.of(9);
+        });
+        ByzantinePeer liar = cluster.getByzantinePeer(9);
+        Bytes payload = UnitPayload.encode(List.of(cluster.signInstructions(
+                0, Collections.nCopies(60, "x".repeat(1000)).toArray(String[]::new))));
+        cluster.waitForHeight(25);
+        long lastRound = cluster.pauseRounds() + 1;
+        cluster.dropDeliveries(delivery -> delivery.recipient() == 0
+                && delivery.sender() != 9
+                && !(delivery.message() instanceof PeerStatus)
+                && !(delivery.sender() <= 5
+                        && delivery.message() instanceof UnitMessage message
+                        && message.unit().getHeader().round() == lastRound
+                        && message.unit().getHeader().creator() <= 5));
+        cluster.resumeRounds();
+        cluster.waitUntil("the lag", () -> cluster.getStatus(0).clusterHeight() > lastRound + 6);
+        List<UnitMessage> chain = new ArrayList<>();
+        for (long round = lastRound - 19; round <= lastRound; round++) {
+            chain.add(liar.signUnit(round, payload));
+            if (chain.size() > 1) {
+                liar.recordUnit(chain.getLast());
+            }
+            liar.network.send(0, chain.getLast());
+        }
+
+        cluster.runFor(400);
+        cluster.dropDeliveries(_ -> false);
+        cluster.runFor(2000);
+
+        List<CertifiedBlock> blocks = cluster.waitForIdenticalBlocks(20);
+        assertThat(chain.stream().filter(unit -> ScriptedCluster.findOrderingHeight(blocks, unit) > 0))
+                .hasSizeLessThanOrEqualTo(5);
+    }
+
     @Test
     void shortDemandOfALiarDoesNotResetTheEscalation() {
         startCluster(script -> script.byzantineIndexes = List.of(6));

@@ -56,7 +56,7 @@ without such a paragraph, only a search for words such as "still" was made. A bu
 
 | Bug | Test |
 |---|---|
-| [An overdue instruction is accepted](batch-interval.md) at a gateway with few working links | None |
+| [An overdue instruction is accepted](batch-interval.md) at a gateway with few working links | `AdmissionTest` |
 | [A lying primary states a batch interval](batch-interval.md) | `AdmissionTest`: a failover takes 1,210 ms in place of 810 |
 | [Frequent changes of credit, and a dropped unit of a remote key](credit-and-pipelining-trial.md#left-by-reading) | None |
 | The Kafka connector's lag | None; it needs a benchmark |
@@ -66,4 +66,3 @@ Two leads of that list got no row. A probe's second copy can exceed its credit, 
 the row on protocol version 4. [Another payload for a cancelled key of release 0.3.0](bugs/limits-of-the-conversion.md) is a limit with a sound argument.
 
 **Still without a test** are the rows that only hosts or a benchmark show: 150 validators without a fault, 300,000 instructions per second, a member with 40% of the load, and the rates of sealing, `tail` and the HTTP gateway.
-So is the ordered gateway's backlog under staging, whose cause is unknown.

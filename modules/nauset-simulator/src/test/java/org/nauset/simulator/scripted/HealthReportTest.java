@@ -23,6 +23,17 @@ class HealthReportTest {
     }
 
     @Test
+    void quorumMarginOfAValidatorThatStartsAloneCountsItself() {
+        cluster.pauseRounds();
+        cluster.listRunningIndexes().forEach(cluster::stopValidator);
+        cluster.startValidator(0);
+
+        cluster.runFor(30_000);
+
+        assertThat(readGauge(0, "nauset_quorum_margin")).isEqualTo(-2);
+    }
+
+    @Test
     void validatorWithAHungDiskHasStoppedSigningWhileOrderingPauses() {
         blockTwoDisks();
 

@@ -194,10 +194,11 @@ public final class ConsensusMetrics {
         // The quorum round stops in a pause, so no validator lags behind it.
         boolean isPaused = status.core().millisSinceCheckpoint() > ServiceStatus.CHECKPOINT_TIMEOUT_MILLIS;
         List<Integer> stoppedMembers = isPaused ? status.listMembersWithoutNextUnit() : List.of();
-        IntPredicate isContributing = memberIndex -> !stoppedMembers.contains(memberIndex)
-                && (memberIndex == ownIndex
-                        ? status.core().maintenance().isContributing()
-                        : isConnected.test(memberIndex));
+        // A starting validator signs only after its peers have answered.
+        boolean isStarting = status.core().phase() == CoreStatus.Phase.STARTING;
+        IntPredicate isContributing = memberIndex -> memberIndex == ownIndex
+                ? status.core().maintenance().isContributing() && (isStarting || !stoppedMembers.contains(memberIndex))
+                : isConnected.test(memberIndex) && !stoppedMembers.contains(memberIndex);
         long contributorCount = IntStream.range(0, committee.getValidatorCount())
                 .filter(index ->
                         isContributing.test(committee.members().get(index).memberIndex()))

@@ -138,6 +138,12 @@ class SeededRunTest {
     }
 
     @Test
+    void missingObjectDoesNotHideThatAStoreFailsItsReads() {
+        assertThat(runSeeds(83_022_092, 83_022_092, WITH_FAULTS).getCount("entries"))
+                .isPositive();
+    }
+
+    @Test
     void repairsDataDirectoryAfterFlippedBytesAndRestart() {
         runSeeds(9_026_027, 9_026_027, WITH_FAULTS);
     }

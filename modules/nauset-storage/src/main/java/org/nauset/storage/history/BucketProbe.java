@@ -49,6 +49,7 @@ final class BucketProbe {
     private long probeMillis = Long.MIN_VALUE;
     private boolean isRelistingDue;
     private boolean hasReadOutage;
+    private boolean hasProbedReads;
     private volatile boolean hasVerifiedReads;
     private volatile @Nullable String listingFailure;
 
@@ -122,7 +123,7 @@ final class BucketProbe {
         if (runningListing != null && runningListing.fileNames().isDone()) {
             finishListing(runningListing);
         }
-        if (!hasVerifiedReads && !hasReadOutage && !getIntactNumbers().isEmpty()) {
+        if (!hasProbedReads && !hasReadOutage && !getIntactNumbers().isEmpty()) {
             probeStore();
         }
         return runningListing == null && !dueSubdirectories.isEmpty();
@@ -176,11 +177,17 @@ final class BucketProbe {
     /** A store may list its objects although it has lost their content. Returns null if it answers for any of three. */
     private @Nullable IOException probeReads() {
         LongRanges numbers = getIntactNumbers();
-        IOException failure = numbers.isEmpty() ? null : readFirstByte(FileKind.BLOCKS, numbers.getFirst());
-        failure = failure == null ? null : readFirstByte(FileKind.BLOCKS, numbers.getLast());
-        failure = failure == null ? null : readFirstByte(FileKind.INDEX, numbers.getLast());
-        hasVerifiedReads = !numbers.isEmpty() && failure == null;
-        return failure;
+        IOException firstFailure = numbers.isEmpty() ? null : readFirstByte(FileKind.BLOCKS, numbers.getFirst());
+        IOException failure = isAnswer(firstFailure) ? firstFailure : readFirstByte(FileKind.BLOCKS, numbers.getLast());
+        failure = isAnswer(failure) ? failure : readFirstByte(FileKind.INDEX, numbers.getLast());
+        hasProbedReads = !numbers.isEmpty() && isAnswer(failure);
+        // That one object is missing does not show that the others, whose reads have failed, are readable.
+        hasVerifiedReads = hasProbedReads && (failure == null || isAnswer(firstFailure));
+        return isAnswer(failure) ? null : failure;
+    }
+
+    private static boolean isAnswer(@Nullable IOException failure) {
+        return failure == null || failure instanceof ObjectDamageException;
     }
 
     private @Nullable IOException readFirstByte(FileKind kind, long number) {
@@ -189,7 +196,7 @@ final class BucketProbe {
             return null;
         } catch (IOException exception) {
             failedNumbers = failedNumbers.unite(LongRanges.of(number));
-            return exception instanceof ObjectDamageException ? null : exception;
+            return exception;
         }
     }
 

@@ -86,6 +86,8 @@ public final class MemoryDatabase {
         }
         StoredRow row = List.copyOf(rows.values()).get(random.nextInt(rows.size()));
         int faultIndex = random.nextInt(table == Table.OUTCOMES ? 6 : 5);
+        // A tombstone has no content, so its checksum is damaged instead.
+        faultIndex = faultIndex == 2 && row.content().getLength() == 0 ? 3 : faultIndex;
         StoredRow damaged = new StoredRow(
                 faultIndex == 0 ? flipBit(row.key(), random) : row.key(),
                 row.sortValue() ^ (faultIndex == 1 ? 1L << random.nextInt(Long.SIZE) : 0),

@@ -194,6 +194,7 @@ These record results, and decide nothing that a later entry could replace. The r
 | [library-assumptions-0.4.0](library-assumptions-0.4.0.md) | The same for databases, PKCS#11, HPKE, S3 and Kafka Connect |
 | [history-check](history-check.md) | A check of the archive, repair and backfill |
 | [earlier-reproductions](earlier-reproductions.md) | The reproductions of earlier releases' bugs, on release 0.4.0 |
+| [reproductions-0.5.0](reproductions-0.5.0.md) | The same and those of 0.4.0, on release 0.5.0 |
 | [user-trials](user-trials.md) | Trials of the HTTP gateway and of reconfiguration |
 | [manual-trial](manual-trial.md) | A model-run trial of the manual and its runbooks |
 | [durable-gateway-review](durable-gateway-review.md) | A review of the durable gateway's sessions |

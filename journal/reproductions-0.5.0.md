@@ -9,7 +9,7 @@ Each of 193 scripts shows one bug of release 0.2.0, 0.3.0 or 0.4.0 (the groups `
 | `149c21ab` | The 18 of `open/core`, `open/limits`, `liars` and `record`, which judge latencies, and most variants |
 | `2ee09566` | Again the 20 on 0.4.0's lost data and wrong answers, and those that had failed, except `typescript-avoids-idle-validators` and `released-segment-left-behind`. † marks a pass there |
 
-So most scripts ran only before the release's last fixes, which changed recovery claims, staging, imports and the gateway's journal.
+So most scripts ran only before the release's last fixes, which changed recovery claims, staging, imports and the gateway's journal. Three more changes of code followed `2ee09566`.
 
 ## Still failing
 
@@ -30,13 +30,13 @@ The first two are named in the [known issues](../docs/known-issues.md). In the f
 
 **The longest pause is thus about twice that of 0.4.0,** in three runs against one. The known issues had said 1 to 4 s, but in the [earlier run of seven](suspended-rounds.md) the validator had never lagged.
 In the third run's log it could not follow by blocks either, and advanced by snapshots. At the freeze it was 35 blocks behind, took 18 s for 29 of them, and lost connections to running peers meanwhile.
-The second pause of that run is unexplained. No fix was tried, because the find came 20 minutes before the release's last change of code.
+The second pause of that run is unexplained. No fix was tried, for lack of time.
 
 ## Passed when rerun
 
 | Script | The first run |
 |---|---|
-| `open/clients/typescript-avoids-idle-validators` | With the cores 89% busy, one of six trials refused 736 of 4,584 payments. It passed its one rerun, as the only script and at `149c21ab`, which also has changes to that client. A lack of CPU is likely but not shown |
+| `open/clients/typescript-avoids-idle-validators` | With the cores 89% busy, one of six trials refused 736 of 4,584 payments. It passed its one rerun, as the only script and at `149c21ab`, where that client is unchanged. A lack of CPU is likely but not shown |
 | `core/stale-download-target`† | The validator did not reach the download, as for 0.4.0. Both later runs passed |
 
 ## Changes to all set-ups

@@ -1,6 +1,6 @@
 # Contradictions in the documents of release 0.4.0
 
-A model-run review compared the brief, the manual and the API descriptions, and listed 18 contradictions. No promise was weakened to resolve one.
+A model-run review compared the requirements, the manual and the API descriptions, and listed 18 contradictions. No promise was weakened to resolve one.
 Where the product falls short, the promise stays and the miss is a [known issue](../docs/known-issues.md).
 
 | Contradiction | Which side was right | Resolution |

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster orders 1,000 instructions per second, and no validator knows credit. Times are simulated. */
 class OverloadMonitorTest {
@@ -58,6 +59,17 @@ class OverloadMonitorTest {
         runPauseAndRecovery();
 
         offerLoad(1, 1000);
+
+        assertThat(refusedCount).as("refusedCount").isZero();
+    }
+
+    /** A known issue: ordered gateways that share a validator can drain nothing, although other validators are idle. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void backlogOfAPauseThatDoesNotShrinkCausesNoRefusal() {
+        runPauseAndRecovery();
+
+        offerLoad(1, 10_000);
 
         assertThat(refusedCount).as("refusedCount").isZero();
     }

@@ -6,7 +6,7 @@ Where the product falls short, the promise stays and the miss is a [known issue]
 | Contradiction | Which side was right | Resolution |
 |---|---|---|
 | Finality within 3 s, against later receipts under liars, after cold starts and behind a slow validator | The promise | **Open in part.** The known issues list each miss |
-| "Connected", against direct links with twice the load, and a link of 2.5 times the received rate | Both figures, for different things | No protocol orders a load that its links cannot carry. Twice the load is what ordering needs, and 2.5 times a validator's received rate is what forwarding needs. That indirect paths do not count is a narrower reading than the brief's, and stays in the fault model |
+| "Connected", against direct links with twice the load, and a link of 2.5 times the received rate | Both figures, for different things | No protocol orders a load that its links cannot carry. Twice the load is what ordering needs, and 2.5 times a validator's received rate is what forwarding needs. That indirect paths do not count is a narrower reading than the requirement's, and stays in the fault model |
 | A position survives any restart, against a fork after more than f unmarked rollbacks, and pruning | The promise | A restored data directory is now [recognized without its mark](bugs/unmarked-rollback-fork.md). A machine that is rolled back with its key directory has lost synced writes, which is no restart. Retention deletes an entry only where an operator has configured it, and changes no position |
 | At most once, against a key that is new after 7 days | Both | A transaction is a gateway's sequence number, which the cluster never forgets. An idempotency key is a further promise, whose retention the operator sets |
 | A forker is muted, against its reinstatement by any reconfiguration | Both | A reconfiguration needs a quorum of members' approvals, and can replace the key or remove the member. A reinstated forker is proved and muted again at its next fork. Keeping the mute would give an honest member that once restored a disk wrongly no way back |

@@ -304,3 +304,42 @@ demanded staging. For 7 s the rounds then ran at 2 to 8 a second instead of 16, 
 **The late validator** in the first run of T3 used all four cores from its start. It first signed 5 s after the kill, and the rounds then ran at 3 to 9 a second for 20 s. That is the known miss of a needed validator that lags.
 
 **Seeds.** Of 30,400 new ones at `b9f098ec`, two failed, and each showed a bug: [73001854](bugs/new-demand-released-older-units.md) and [73025644](bugs/claimed-object-after-a-failed-request.md).
+
+### The last runs
+
+New hosts, which lost at most 0.2 cores and were faster than the earlier ones: the median without a fault was 322 ms instead of 382. The build is `4d435bb1`. Only a metric and the probe of an object store have changed since.
+
+| Scenario | p50 | p99 | Window | Settled | Refused | Orders | Note |
+|---|---|---|---|---|---|---|---|
+| Mixed lies, then a power loss of all | 1,117 | | **20,623** | | 104 | 43 | No violation. The p99 was under 3 s from 18 s after the power had returned, and stayed there. Generator lag 220 ms, 188 of it in the library |
+| T3, killed | 564 | | 808 | 758 | 0 | 43 | |
+| T7, 49 mixed liars | 1,593 | | **11,903** | 11,055 | 502 | 101 | Heap **1,136 MiB.** The onset gave 8 s, and the second stall the worst window |
+| T2, `global` | 734 | 916 | 929 | | 0 | 64 | |
+| T3, `global` | 1,356 | | 2,307 | 1,818 | 0 | 43 | |
+| Mixed lies, `global` | 1,846 | | **5,811** | 2,601 | 7 | 43 | |
+
+**The second stall remains among 150 validators.** It began 97 rounds after the onset, which is when a staged payload without a confirmation expires, while an honest validator lagged with 130 MB of pending units.
+Nine rounds then took 1 s each, 0.9 s of it waiting for linkable parents, with half-idle hosts. That is the pace of the vote on a needed unit, not the 1.5 s of [the fixed wait](bugs/rounds-waited-for-unlinkable-units.md).
+The cause is not established, and no fix was tried. It may also explain the stall of the first run with a power loss; the second had none, but on faster hosts.
+
+| Build | Seeds | Failures | Planted bugs |
+|---|---|---|---|
+| `4d435bb1` | 30,030 | Seven from the simulator's damage to a row without content, and [83022092](bugs/missing-object-hid-a-read-outage.md) | All 47 caught |
+| `96818dde`, the final product code | 29,520 | None | |
+
+Two further batches of 410 seeds have no result. Their JVMs (Temurin 25) crashed in the optimizing compiler, in `PhiNode::Ideal`, on `SimulatedApplication.submitPayload` and `submitPayloadAsync`. Those call the Java gateway, so an application might meet the crash too.
+
+### The promise check with its latency rules
+
+`96818dde`, seeds 9101 to 9103, one part at a time on each of twelve eight-core guests. Ten validators saturate such a guest: the load average reached 28. **14 of the 48 runs failed.** None showed a conflicting order, a lost receipt or a wrong entry.
+
+| Part | Failed | Rule |
+|---|---|---|
+| `disks` | 3 | `no_refusal`: 18 to 38 refusals in the first seconds after the power loss |
+| `denial` | 3 | `member_latency`, and twice `window_latency`, with up to 2.3% late |
+| `smoke` | 2 | About 1% late, in a run with a power loss |
+| `random` | 2 | `member_latency`. The other run, with ten validators and a flood, had 17% late, and **1.55 GiB** of heap after a collection |
+| `batches`, `lies`, `forks` | 1 each | 1.2%, 4.7% and 29% late |
+| `epochs` | 1 | The added validator could not start, because a port was in use on its host. So it lacked the order |
+
+They were not repeated on a larger machine, nor on release 0.4.0, so the share of the saturation is unknown.

@@ -9,6 +9,8 @@ A validator waits for a quorum without reported creators if q others are active.
 
 **Fix.** A creator counts as active only if its unit of this round or the last is linkable. Paying the timeout only once was rejected: the few recipients of withheld units would then never wait again.
 
+**Not confirmed on hosts.** A similar stall [recurred among 150 validators](../host-runs-0.5.0.md#the-last-runs) after this fix, so the fixed wait may not have been the cause of the first.
+
 **Left** (by reading). A liar whose linkable units each arrive just after the timeout still counts, for the eight rounds in which a needed honest validator is reported.
 
 **Test.** `WithholdingReportTest.quorumThatNeedsAReportedCreatorDoesNotWaitForUnlinkableUnits`, whose eight rounds took 10.9 s without the fix.

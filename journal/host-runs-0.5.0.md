@@ -343,3 +343,5 @@ Two further batches of 410 seeds have no result. Their JVMs (Temurin 25) crashed
 | `epochs` | 1 | The added validator could not start, because a port was in use on its host. So it lacked the order |
 
 They were not repeated on a larger machine, nor on release 0.4.0, so the share of the saturation is unknown.
+
+An independent record of every kind of client passed on one machine at `96818dde`: 15,521 entries and 99 rules, under power loss, damaged disks, and faults of HSMs, object storage and Kafka. It judges latency only outside its faults.

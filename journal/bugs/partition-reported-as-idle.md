@@ -22,3 +22,6 @@ Comparing it with the wall clock was rejected: a reader whose clock is ahead wou
 **Limit.** Two old checkpoints that arrive within 5 s of each other still count, for one timeout.
 
 **Tests.** `EntryReaderTest.takesNoOldCheckpointThatArrivesLateForAnIdleCluster` and its counterpart in `readers.test.ts` failed without the fix. Only the reproduction covers `/readyz`.
+
+**Left,** found by an independent test of that fix. A reader that starts beside a stopped cluster takes two old checkpoints that follow each other closely for progress, for 5 s, because the first one's age is unknown.
+After a pause of 6 s, `/readyz` also failed for up to a further second in four of six pauses. No fix was tried, and neither has a test.

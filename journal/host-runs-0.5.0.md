@@ -342,6 +342,7 @@ Two further batches of 410 seeds have no result. Their JVMs (Temurin 25) crashed
 | `batches`, `lies`, `forks` | 1 each | 1.2%, 4.7% and 29% late |
 | `epochs` | 1 | The added validator could not start, because a port was in use on its host. So it lacked the order |
 
-They were not repeated on a larger machine, nor on release 0.4.0, so the share of the saturation is unknown.
+Those 14 were repeated once on an otherwise idle machine with 32 cores, two parts at a time. **Seven failed again:** `disks` with 3, 30 and 43 refusals, `denial` with up to 2% late in all three, and `smoke` once.
+So those misses are the product's. Their causes were not examined, and release 0.4.0 was not run.
 
 An independent record of every kind of client passed on one machine at `96818dde`: 15,521 entries and 99 rules, under power loss, damaged disks, and faults of HSMs, object storage and Kafka. It judges latency only outside its faults.
